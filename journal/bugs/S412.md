@@ -1,6 +1,6 @@
 # S412: at level 5, the operator's receipt of an ID can be that of a bank's later transfer
 
-**Status:** open
+**Status:** fixed
 
 **Found by** the black-box lab, during an upgrade and before the raise, by a model.
 
@@ -9,6 +9,6 @@ The operator's `receipt get ID` then saves a true receipt of that transfer, whic
 
 **Cause.** It is what is left of [S411](S411.md). A bank's entry stands in for the operator's repeat, even if it came later. At level 6 the operator's duplicate takes the bank's ID, so this order should not arise. That was not run.
 
-**Fix.** None yet. The entry should stand in only if it precedes the repeat, and both models need the same rule.
+**Fix.** That of [U8](U8.md), which showed it at level 6 too. No bank's entry stands in for the operator's.
 
-**Test.** `known_bug_s412_the_operator_gets_no_receipt_of_a_banks_later_transfer`
+**Test.** `the_operator_gets_no_receipt_of_a_banks_later_transfer`

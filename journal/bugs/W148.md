@@ -1,6 +1,6 @@
 # W148: a recent use of a shared ID needs the archive if the ID has an old use too
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the fixes, by a model. Its report was lost, and this was found again by reading the code. The numbers W143 to W149 were reassigned, and may not be the report's.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A look-up names only the ID, so it must give every leg. Even a repeat key's bank is read from its entry.
 
-**Fix.** Not built. Leaving out the legs that cannot be read would bring back [W143](W143.md), a wrong answer. A debit account in the request would do, and needs a new field in three clients.
+**Fix.** A repeat now searches its debited bank's IDs first, and stops at a payment. A look-up names the bank, as [U8](U8.md) requires. It was first left open: leaving out the legs that cannot be read would bring back [W143](W143.md), a wrong answer. A debit account in the request would do, and needs a new field in three clients.
 
-**Test.** `known_bug_w148_the_operator_finds_a_recent_leg_while_the_archive_is_down` is expected to fail.
+**Test.** `the_operator_finds_a_recent_leg_while_the_archive_is_down`.
 
 **Cost.** None.

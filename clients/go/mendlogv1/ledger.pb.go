@@ -376,7 +376,8 @@ const (
 	// Another bank's account is closed or frozen, or that bank is suspended, or does not take this kind of
 	// transfer at present (see SetReceiving). The caller is not told which.
 	// A bank that reads another sender's entry is also shown this in place of any refusal that depends on that
-	// sender's funds, standing or limits: 8, 9, 11, 16, 17, 18, 23, 24 and 28. It is shown for 29, 30, 41, 42 and 130 too.
+	// sender's funds, standing or limits: 8, 9, 11, 16, 17, 18, 23, 24 and 28. It is shown for 25, 29, 30, 41, 42 and 130 too.
+	// A receipt's leaf has it for all of these, and for 190. See GetReceiptRequest's `with_request`.
 	Outcome_OUTCOME_COUNTERPARTY_UNAVAILABLE Outcome = 19
 	// `original.time` is more than LIMIT_RETURN_DAYS before the return's own time.
 	Outcome_OUTCOME_RETURN_TOO_LATE Outcome = 20
@@ -537,7 +538,8 @@ type RepeatKind int32
 const (
 	RepeatKind_REPEAT_KIND_UNSPECIFIED RepeatKind = 0
 	// The same transfer has run before, so `first_outcome` is its outcome. Only `created_at`,
-	// `named_by_date` and `id_checked` may differ.
+	// `named_by_date` and `id_checked` may differ, and if it was `loaded`, whatever a load cannot give. An ID that has run
+	// under several dates that name it gives the outcome of the transfer's own date.
 	RepeatKind_REPEAT_KIND_SAME RepeatKind = 1
 	// A different transfer has used the ID, or the same one was accepted in a different chain. This one has not run,
 	// and `first_outcome` says whether that one moved money.
@@ -547,6 +549,10 @@ const (
 	RepeatKind_REPEAT_KIND_NEVER_RAN RepeatKind = 3
 	// It cannot be known now, as when the archive is slow. Keep the ID, and send the transfer again. The same
 	// replica goes on with its search from where it stopped.
+	// With a `first_position`, the search has finished, and the transfer is *in doubt*: that entry has used the ID, but the
+	// ledger could still accept this transfer. Neither send it nor pay in another way. Ask again with its first date and
+	// chain. CheckTransfers also says this of a refused post, whoever sent it, while its hold is open. So for a post, another
+	// transfer's refusal is given as OUTCOME_DUPLICATE_ID.
 	RepeatKind_REPEAT_KIND_UNKNOWN RepeatKind = 4
 	// From level 6. The transfer has not been paid, and its ID is in use, but only for the ID window. So keep the ID. From
 	// CheckTransfers: send the transfer, whose answer will be final. From a write: the sender has no room for one more
@@ -880,7 +886,7 @@ type Transfer struct {
 	// while it is open. UUIDs are accepted in either case and returned in lower case.
 	//
 	// From level 5, a transfer that the operator sends over TLS also uses its ID among those of the debit account's bank.
-	// A post or a void does not. GetTransfers gives either of them the entry that came first, as its own.
+	// A post or a void does not. GetTransfers gives the entry that came first among that bank's IDs.
 	// An ID that the operator owned at the raise to level 5 is taken for every bank, except for a post or a void.
 	// From level 6 such a bank gets OUTCOME_ID_UNVERIFIABLE.
 	//
@@ -4312,9 +4318,12 @@ type WriteResponse struct {
 	// The outcome of each item of the request, in order.
 	Outcomes []Outcome `protobuf:"varint,4,rep,packed,name=outcomes,proto3,enum=mendlog.v1.Outcome" json:"outcomes,omitempty"`
 	// One for each transfer whose outcome is OUTCOME_DUPLICATE_ID or OUTCOME_TOO_OLD, in order. Release 0.5 sends none,
-	// so treat a missing one as REPEAT_KIND_UNKNOWN. OUTCOME_ID_UNVERIFIABLE has one too. It names the payment if the
-	// operator has paid the same transfer, and is otherwise REPEAT_KIND_UNKNOWN, which sending it again does not change.
-	// From level 6, a transfer with a repeat of any kind but that and REPEAT_KIND_PROVISIONAL is never paid later.
+	// so treat a missing one as REPEAT_KIND_UNKNOWN. OUTCOME_ID_UNVERIFIABLE has one too, which is REPEAT_KIND_UNKNOWN,
+	// and which sending it again does not change. If such a transfer was paid, or the search for its payment has not
+	// finished, the answer has OUTCOME_DUPLICATE_ID instead, although the log does not.
+	// From level 6, a transfer with a repeat of any kind but UNKNOWN and PROVISIONAL is never paid later. A post is the
+	// exception, whatever its outcome or repeat: another sender can still post its hold, even under the same ID. Pay in
+	// another way only once the hold has been voided or has expired.
 	Repeats []*Repeat `protobuf:"bytes,5,rep,name=repeats,proto3" json:"repeats,omitempty"`
 	// Empty unless a transfer with `up_to` has OUTCOME_ACCEPTED. Then it has a number for each item: what such a
 	// transfer moved, and 0 for any other.
@@ -4561,7 +4570,9 @@ type CheckTransfersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in GetAccountsResponse.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	// Send no chain that has a transfer listed here. The others have not run, and are safe to send.
+	// Send no chain that has a transfer listed here, unless all that are listed are REPEAT_KIND_PROVISIONAL. Its other
+	// members have not been refused. The other chains have not run, and are safe to send. A post or a void is listed if
+	// either of its banks or the operator has sent the same one.
 	Repeats []*Repeat `protobuf:"bytes,2,rep,name=repeats,proto3" json:"repeats,omitempty"`
 	// With `skip_archive`, the size of the longest search that was left out and that no date limits, as IDs times epochs.
 	Unsearched    uint64 `protobuf:"varint,3,opt,name=unsearched,proto3" json:"unsearched,omitempty"`
@@ -4988,23 +4999,23 @@ type GetTransfersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 10,000 transfer IDs.
 	Ids []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
-	// Only the caller's own IDs. Use this to find out what became of a transfer that you sent.
+	// Only the caller's own IDs. Use this to find out what became of a transfer that you sent. If the operator has ever
+	// repeated one of them for a bank, its call fails with FAILED_PRECONDITION, and it must set `sender_bank` instead.
 	OwnOnly bool `protobuf:"varint,2,opt,name=own_only,json=ownOnly,proto3" json:"own_only,omitempty"`
-	// Only the IDs of this bank, or of the operator if 0. It cannot be combined with `own_only`.
+	// Only the IDs of this bank, with what the operator sent for it. With 0, only the entries that the operator sent. It
+	// cannot be combined with `own_only`.
 	SenderBank *uint32 `protobuf:"varint,3,opt,name=sender_bank,json=senderBank,proto3,oneof" json:"sender_bank,omitempty"`
 	// If either is set, the search is of the entries logged in this range of time, both ends included,
 	// instead of the ID window. Nanoseconds since 1970. Older history is read from the archive, an epoch at
 	// a time, so keep the range short. An ID may have had several owners in turn, and all are given. A
-	// transfer whose date needed an AllowDates counts as logged at every time from its own to that date, and a
+	// transfer whose date, in its ID or not, needed an AllowDates counts as logged at every time from its own to that date, and a
 	// loaded one also at its `created_at`.
 	Since *uint64 `protobuf:"varint,4,opt,name=since,proto3,oneof" json:"since,omitempty"`
 	Until *uint64 `protobuf:"varint,5,opt,name=until,proto3,oneof" json:"until,omitempty"`
 	// Also finds undated IDs from before the ID window, whose entries may have to be read from the archive,
 	// and sets `forgotten` in the answer. It cannot be combined with `since` or `until`.
 	IncludeKept bool `protobuf:"varint,6,opt,name=include_kept,json=includeKept,proto3" json:"include_kept,omitempty"`
-	// Says that the caller can take several legs of one payment for an ID, and tells them apart by their debit accounts. The
-	// operator's look-up with `own_only` gives each bank's leg that it has repeated. From level 6, without this, such an
-	// answer is FAILED_PRECONDITION instead. Release 0.5 refuses this field, so while it runs, set it only after that error.
+	// Ignored. Release 0.6's clients set it after a FAILED_PRECONDITION.
 	SeveralLegs   bool `protobuf:"varint,131,opt,name=several_legs,json=severalLegs,proto3" json:"several_legs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5100,7 +5111,8 @@ type GetTransfersResponse struct {
 	// If the request names no sender, an ID gives the caller's own entry if it has one. Otherwise it gives
 	// every other sender's, oldest first, and to a bank only the accepted ones: check `sender_bank`. An ID
 	// with several entries is answered once, however often it is asked. An open hold that has left the
-	// ID window is given only if it is the caller's own or the request names its sender.
+	// ID window is given only if it is the caller's own or the request names its sender. The operator's hold counts as
+	// the debited bank's too.
 	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Without `since` and `until`, once any history has left the ID window: the IDs that gave no entry, or only
 	// one with OUTCOME_TOO_OLD, in the order asked. They are not known to be unused.
@@ -7554,6 +7566,7 @@ type GetReceiptRequest struct {
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// The ID of a transfer in the ID window. It is one of the caller's own IDs, unless `sender_bank` is set.
 	// Once history has left the window, one that got OUTCOME_TOO_OLD is not found, since it may repeat a paid one.
+	// If the operator has only repeated the ID for a bank, it gets FAILED_PRECONDITION until it names that bank.
 	TransferId string `protobuf:"bytes,2,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	// With `transfer_id`: the bank whose ID it is, or 0 for the operator.
 	SenderBank *uint32 `protobuf:"varint,3,opt,name=sender_bank,json=senderBank,proto3,oneof" json:"sender_bank,omitempty"`

@@ -80,6 +80,7 @@ const (
 //	no_quorum_left      A denial would leave too few replicas to undo it.
 //	comparing_stores    An Open must wait while the stores are compared with the log.
 //	stays_closed        An Open is refused for another cause.
+//	name_the_bank       The operator has asked about an ID that it has repeated for a bank. See GetTransfersRequest.
 type LedgerServiceClient interface {
 	// A bank may open accounts for itself, with no overdraft, in a currency in which it already has one,
 	// up to LIMIT_OWN_ACCOUNTS. From level 3, their numbers must be in its range: see SetAccountRange.
@@ -96,7 +97,8 @@ type LedgerServiceClient interface {
 	// need level 4, and a certificate with a name, such as operator-alice.
 	Propose(ctx context.Context, in *ProposeRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Logs a proposal's items again, and runs them. The answer is theirs. It fails with FAILED_PRECONDITION if a
-	// transfer's ID has been used and forgotten, so a random ID may need a search of the archive.
+	// transfer's ID has been used and forgotten, under any date, so a random ID may need a search of the archive. From
+	// level 6 a transfer that the ledger refuses by itself, as too old or a duplicate, gets its `repeats` instead.
 	Approve(ctx context.Context, in *ApproveRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// For operators and auditors. It is a read like those below.
 	ListProposals(ctx context.Context, in *ListProposalsRequest, opts ...grpc.CallOption) (*ListProposalsResponse, error)
@@ -431,6 +433,7 @@ func (c *ledgerServiceClient) GetConsistency(ctx context.Context, in *GetConsist
 //	no_quorum_left      A denial would leave too few replicas to undo it.
 //	comparing_stores    An Open must wait while the stores are compared with the log.
 //	stays_closed        An Open is refused for another cause.
+//	name_the_bank       The operator has asked about an ID that it has repeated for a bank. See GetTransfersRequest.
 type LedgerServiceServer interface {
 	// A bank may open accounts for itself, with no overdraft, in a currency in which it already has one,
 	// up to LIMIT_OWN_ACCOUNTS. From level 3, their numbers must be in its range: see SetAccountRange.
@@ -447,7 +450,8 @@ type LedgerServiceServer interface {
 	// need level 4, and a certificate with a name, such as operator-alice.
 	Propose(context.Context, *ProposeRequest) (*WriteResponse, error)
 	// Logs a proposal's items again, and runs them. The answer is theirs. It fails with FAILED_PRECONDITION if a
-	// transfer's ID has been used and forgotten, so a random ID may need a search of the archive.
+	// transfer's ID has been used and forgotten, under any date, so a random ID may need a search of the archive. From
+	// level 6 a transfer that the ledger refuses by itself, as too old or a duplicate, gets its `repeats` instead.
 	Approve(context.Context, *ApproveRequest) (*WriteResponse, error)
 	// For operators and auditors. It is a read like those below.
 	ListProposals(context.Context, *ListProposalsRequest) (*ListProposalsResponse, error)

@@ -17,14 +17,17 @@ pub enum Reason {
     ComparingStores,
     /// A restored ledger stays closed for some other cause.
     StaysClosed,
+    /// The operator has asked about an ID as its own, but has repeated it for a bank.
+    NameTheBank,
 }
 
-const LABELS: [(Reason, &str); 5] = [
+const LABELS: [(Reason, &str); 6] = [
     (Reason::Fenced, "fenced"),
     (Reason::Level, "level"),
     (Reason::NoQuorumLeft, "no_quorum_left"),
     (Reason::ComparingStores, "comparing_stores"),
     (Reason::StaysClosed, "stays_closed"),
+    (Reason::NameTheBank, "name_the_bank"),
 ];
 
 impl Reason {

@@ -49,22 +49,42 @@ pub enum FirstUse {
     /// The transfer has not been paid, and is a duplicate now, but nothing would refuse it once its ID's owner has
     /// left the ID window. Logging it does that, if its sender has room for an undated ID.
     Provisional,
+    /// The entry at this position has used the ID, with this outcome, but the ledger could still accept this
+    /// transfer. It has forgotten that entry, or this is a post whose hold is open. The transfer must not be sent,
+    /// and its sender must not pay in another way.
+    InDoubt(Position, Outcome),
+    /// The transfer got [`Outcome::IdUnverifiable`], and no payment of it was found.
+    Unverifiable,
     /// The entries that would tell cannot be read at present.
     Unknown,
+}
+
+impl FirstUse {
+    /// Whether it is a refusal, a conflict or "never ran", after which the sender may use a new ID.
+    pub fn frees_sender(self) -> bool {
+        match self {
+            Self::Same(_, outcome) => outcome != Outcome::Accepted,
+            Self::Conflict(_) | Self::NeverRan(_) => true,
+            Self::Provisional | Self::InDoubt(..) | Self::Unverifiable | Self::Unknown => false,
+        }
+    }
 }
 
 /// A transfer's index in its request, and the first use of its ID.
 pub type Repeat = (usize, FirstUse);
 
-/// The indexes of the outcomes that leave open whether the transfer was paid before.
+/// Whether an outcome leaves open whether the transfer was paid before.
+#[inline]
+pub(crate) fn is_repeat(outcome: Outcome) -> bool {
+    matches!(
+        outcome,
+        Outcome::DuplicateId | Outcome::TooOld | Outcome::IdUnverifiable
+    )
+}
+
+/// The indexes of the outcomes that are [repeats](is_repeat).
 #[inline]
 pub(crate) fn repeats(outcomes: &[Outcome]) -> impl Iterator<Item = usize> {
-    let is_repeat = |it: Outcome| {
-        matches!(
-            it,
-            Outcome::DuplicateId | Outcome::TooOld | Outcome::IdUnverifiable
-        )
-    };
     let outcomes = outcomes.iter().enumerate();
     outcomes.filter_map(move |(index, &it)| is_repeat(it).then_some(index))
 }

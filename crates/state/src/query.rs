@@ -53,6 +53,8 @@ pub enum Query {
         /// The inclusive range of log times to search, by the cluster's clock.
         times: RangeInclusive<Timestamp>,
     },
+    /// Those of these IDs that the operator has repeated for a bank. Its own IDs do not say what became of them.
+    RepeatedIds(Vec<TransferId>),
     /// Whether some transfers were paid before, at any age.
     FirstOutcomes(Box<FirstOutcomes>),
     /// One page of an account's accepted transfers, newest first.
@@ -237,6 +239,7 @@ impl Query {
             Self::Accounts(ids) => ids.len(),
             Self::Transfers(ids)
             | Self::TransfersFrom(_, ids)
+            | Self::RepeatedIds(ids)
             | Self::TransfersOrKept { ids, .. }
             | Self::TransfersDuring { ids, .. } => ids.len(),
             Self::FirstOutcomes(question) => match &question.stage {
@@ -299,6 +302,8 @@ pub enum Found {
     Transfers(Vec<Entry>, Horizon),
     /// The answer to [`Query::TransfersOrKept`].
     TransfersOrKept(Vec<Entry>, Horizon, ForgottenIds),
+    /// The answer to [`Query::RepeatedIds`]. It is empty for a bank.
+    RepeatedIds(Vec<TransferId>),
     /// The answer to [`Query::FirstOutcomes`].
     FirstOutcomes {
         /// In the order of the request.

@@ -507,9 +507,10 @@ async fn a_refusal_in_the_window_does_not_hide_a_payment_before_it() {
     );
 
     client.pay(recent.clone()).await.unwrap();
+    // Without its date, the ledger would pay the old one again by itself.
     assert_eq!(
         outcomes(&[old.linked(), recent]).await,
-        [Outcome::DuplicateId; 2]
+        [Outcome::InDoubt, Outcome::DuplicateId]
     );
 }
 

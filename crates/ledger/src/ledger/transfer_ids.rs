@@ -219,6 +219,13 @@ impl Ledger {
         self.bank_of(debit).filter(|_| self.shares_ids())
     }
 
+    /// The position of the operator's open hold with this ID, if it debits an account of `bank`, which then shares the ID.
+    pub fn operators_hold_for(&self, bank: crate::BankId, id: TransferId) -> Option<Position> {
+        let hold = self.holds.get(Caller::Operator, id)?;
+        let is_banks = self.accounts.records[hold.debit].account.bank == bank;
+        (is_banks && self.shares_ids()).then_some(hold.expiry_key.position)
+    }
+
     /// From level 6, whether any bank may have an ID in use. No outcome may depend on this, since a
     /// snapshot leaves out the banks whose entries have all left the window.
     #[inline]

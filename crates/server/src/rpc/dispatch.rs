@@ -202,7 +202,7 @@ impl Dispatcher {
             );
             return Err(Rejection::Overloaded(Overload::Memory));
         };
-        let signed = |request: Request| match (caller_context.holder, caller_context.certificate) {
+        let signed_by = |holder, request: Request| match (holder, caller_context.certificate) {
             (Holder::Operator(name), Some(certificate)) => {
                 let author = Author {
                     certificate,
@@ -215,6 +215,7 @@ impl Dispatcher {
             }
             _ => request,
         };
+        let signed = |request| signed_by(caller_context.holder, request);
         let call = match call {
             Call::Write(request) => Call::Write(signed(request)),
             Call::WriteInIncarnation(request, named) => {
@@ -223,7 +224,12 @@ impl Dispatcher {
             Call::Deny(request, presented) => Call::Deny(signed(request), presented),
             Call::FirstAnswer(request) => Call::FirstAnswer(signed(request)),
             Call::Read(caller, mendlog_state::Query::FirstOutcomes(mut question)) => {
-                question.request = signed(question.request);
+                // A question with no author is taken to come without TLS, where no ID is shared.
+                let asker = match caller_context.holder {
+                    Holder::Auditor(name) => Holder::Operator(name),
+                    holder => holder,
+                };
+                question.request = signed_by(asker, question.request);
                 Call::Read(caller, mendlog_state::Query::FirstOutcomes(question))
             }
             call => call,
@@ -347,6 +353,7 @@ fn kind_and_size(call: &Call) -> (CallKind, usize) {
             _,
             Query::Transfers(ids)
             | Query::TransfersFrom(_, ids)
+            | Query::RepeatedIds(ids)
             | Query::TransfersOrKept { ids, .. }
             | Query::TransfersDuring { ids, .. },
         ) => (CallKind::Read, entries(ids.len())),

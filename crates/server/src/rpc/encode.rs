@@ -63,11 +63,19 @@ pub fn written(
         true => (String::new(), id.client.0.to_be_bytes().to_vec()),
         false => (api::id::format(id.client.0), Vec::new()),
     };
-    let (receipt, repeats) = match reply.map_err(refusal)? {
-        Reply::Written(receipt) => (receipt, Vec::new()),
-        Reply::Repeated(receipt, found, moved) => (receipt, repeats(found, &moved)),
+    let (receipt, found, repeats_moved) = match reply.map_err(refusal)? {
+        Reply::Written(receipt) => (receipt, Vec::new(), Moved::default()),
+        Reply::Repeated(receipt, found, moved) => (receipt, found, moved),
         _ => return Err(mismatch()),
     };
+    let mut outcomes = Vec::from_iter(receipt.outcomes.iter().copied().map(outcome));
+    // A client from before level 6 reads no repeats, and takes `IdUnverifiable` for a refusal. So that outcome is
+    // given only once a search has found no payment. Every client knows that a duplicate may have been paid.
+    for &(index, _) in found.iter().filter(|it| it.1 != FirstUse::Unverifiable) {
+        if receipt.outcomes.get(index) == Some(&Outcome::IdUnverifiable) {
+            outcomes[index] = outcome(Outcome::DuplicateId);
+        }
+    }
     let moved = match receipt.moved.is_empty() {
         true => Vec::new(),
         false => Vec::from_iter((0..receipt.outcomes.len()).map(|it| receipt.moved.get(it))),
@@ -77,8 +85,8 @@ pub fn written(
         binary_client_id,
         request_number: id.number,
         first_position: receipt.first.0,
-        outcomes: receipt.outcomes.iter().copied().map(outcome).collect(),
-        repeats,
+        outcomes,
+        repeats: repeats(found, &repeats_moved),
         moved,
         ..Default::default()
     })
@@ -96,7 +104,10 @@ pub fn repeats(repeats: Vec<Repeat>, moved: &Moved) -> Vec<api::Repeat> {
                 attempt.map(|position| (position, Outcome::TooOld)),
             ),
             FirstUse::Provisional => (REPEAT_KIND_PROVISIONAL, None),
-            FirstUse::Unknown => (REPEAT_KIND_UNKNOWN, None),
+            FirstUse::InDoubt(position, outcome) => {
+                (REPEAT_KIND_UNKNOWN, Some((position, outcome)))
+            }
+            FirstUse::Unverifiable | FirstUse::Unknown => (REPEAT_KIND_UNKNOWN, None),
         };
         api::Repeat {
             index: index as u32,
@@ -291,5 +302,39 @@ pub fn original(original: Original) -> api::Original {
         amount: original.amount,
         seal: original.mac,
         ..Default::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_ledger::{ClientId, RequestId};
+    use mendlog_state::WriteAnswer;
+
+    use super::*;
+
+    /// Bug U17.
+    #[test]
+    fn an_unverifiable_id_is_called_a_duplicate_unless_no_payment_was_found() {
+        let told = [
+            FirstUse::Same(Position(1), Outcome::Accepted),
+            FirstUse::InDoubt(Position(1), Outcome::Accepted),
+            FirstUse::Unknown,
+            FirstUse::Unverifiable,
+        ];
+        let id = RequestId {
+            caller: Caller::Operator,
+            client: ClientId(1),
+            number: 1,
+        };
+        let answer = WriteAnswer {
+            first: Position(5),
+            outcomes: vec![Outcome::IdUnverifiable; 4].into(),
+            moved: Moved::default(),
+        };
+        let repeats = Vec::from_iter(told.into_iter().enumerate());
+        let response = written(id, Ok(Reply::Repeated(answer, repeats, Moved::default())));
+        let mut due = [outcome(Outcome::DuplicateId); 4];
+        due[3] = outcome(Outcome::IdUnverifiable);
+        assert_eq!(response.unwrap().outcomes, due);
     }
 }

@@ -1,11 +1,10 @@
-//! Keeps an approval at level 5 from paying under an ID that the ledger has forgotten.
+//! Keeps an approval from paying under an ID that the ledger has forgotten.
 //!
-//! The approver did not choose the proposal's IDs, and may call with any client. From level 6 the ledger
-//! refuses such an ID by itself. Until then the replica makes the search of `CheckTransfers`, which goes on
-//! from where it stopped if the call is made again.
+//! The approver did not choose the proposal's IDs or dates, and may call with any client. So the replica makes
+//! the search of `CheckTransfers` and trusts no date. It goes on from where it stopped if the call is made again.
 
 use connectrpc::ConnectError;
-use mendlog_base::Timestamp;
+use mendlog_base::{Level, Timestamp};
 use mendlog_ledger::{Operation, Request, Step, Transfer};
 use mendlog_state::{Answer, FirstOutcomes, FirstUse, Found, Query, Stage};
 
@@ -17,20 +16,16 @@ type Result<T> = std::result::Result<T, ConnectError>;
 /// has forgotten any random ID.
 pub async fn check_unused<Read: Future<Output = Result<Answer>>>(
     approval: &Request,
+    level: Level,
     read: impl Fn(Query) -> Read,
 ) -> Result<()> {
-    // The ledger refuses a repeat of a dated version 7 ID by itself.
-    let is_chosen = |it: &Transfer| it.id.date().is_none() || it.created_at.is_none();
+    // The ledger refuses a repeat of a dated version 7 ID by itself, and from level 6 of any.
+    let is_chosen =
+        |it: &Transfer| it.id.date().is_none() || level < Level::V6 && it.created_at.is_none();
     let transfers = approval
         .operations()
         .filter_map(|it| it.as_transfer().copied());
-    let unlinked = |it| {
-        Operation::Transfer(Transfer {
-            linked: false,
-            ..it
-        })
-    };
-    let chosen = Vec::from_iter(transfers.filter(is_chosen).map(unlinked));
+    let mut chosen = Vec::from_iter(transfers.filter(is_chosen));
     if chosen.is_empty() {
         return Ok(());
     }
@@ -45,15 +40,26 @@ pub async fn check_unused<Read: Future<Output = Result<Answer>>>(
     }
     let extent = Query::TransfersOrKept {
         sender: None,
-        ids: Vec::new(),
+        ids: chosen.iter().map(|it| it.id).collect(),
     };
-    let Found::TransfersOrKept(_, horizon, forgotten) = read(extent).await?.found else {
+    let Found::TransfersOrKept(in_use, horizon, forgotten) = read(extent).await?.found else {
         return Err(encode::mismatch());
     };
-    if forgotten.times.is_none() {
+    // From level 6 the approval itself refuses a date that is too old, and an ID that is kept, with the first outcome.
+    let is_refused = |at| level >= Level::V6 && in_use.iter().any(|it| it.position == at);
+    chosen.retain(|it| level < Level::V6 || it.created_at.is_none_or(|date| date > horizon.time));
+    if forgotten.times.is_none() || chosen.is_empty() {
         return Ok(());
     }
 
+    let alone = |it| {
+        Operation::Transfer(Transfer {
+            linked: false,
+            named_by_date: false,
+            ..it
+        })
+    };
+    let chosen = Vec::from_iter(chosen.into_iter().map(alone));
     let question = FirstOutcomes {
         request: Request::new(approval.id(), &chosen).map_err(|it| ConnectError::internal(it.0))?,
         stage: Stage::Unsent {
@@ -68,7 +74,11 @@ pub async fn check_unused<Read: Future<Output = Result<Answer>>>(
     };
     for (_, first_use) in repeats {
         match first_use {
-            FirstUse::Same(at, _) | FirstUse::Conflict(Some((at, _))) if at <= horizon.position => {
+            FirstUse::Same(at, _)
+            | FirstUse::Conflict(Some((at, _)))
+            | FirstUse::InDoubt(at, _)
+                if at <= horizon.position && !is_refused(at) =>
+            {
                 return Err(ConnectError::failed_precondition(format!(
                     "the transfer at position {at} has already used one of the proposal's IDs, so nothing was approved; withdraw the proposal"
                 )));

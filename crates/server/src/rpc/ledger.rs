@@ -14,10 +14,10 @@ use connectrpc::{
 };
 use futures::StreamExt;
 use mendlog_api as api;
-use mendlog_base::{Hash, Level, Position, Timestamp};
-use mendlog_ledger::{Caller, ClientId, Control, GaveUp, Operation, Request, RequestId, Step};
+use mendlog_base::{Hash, Position, Timestamp};
+use mendlog_ledger::{ClientId, Control, GaveUp, Operation, Request, RequestId, Step};
 use mendlog_replica::{Call, Rejection, Reply, Unavailability, opening};
-use mendlog_state::{Answer, Entry, Found, Query};
+use mendlog_state::{Answer, Found, NoProof, Query};
 
 use super::call_limit::in_time;
 use super::dispatch::Dispatcher;
@@ -31,7 +31,7 @@ use super::request_body::BodyAccount;
 use super::subscribers::Subscribers;
 use super::{
     CallerContext, Shared, approvals, controls, decode, denial_guard, encode, enquiries,
-    first_answer, forgotten_ids, receipts, settlement,
+    first_answer, forgotten_ids, receipts, repeated_ids, settlement,
 };
 use crate::config::OFFLOAD_ITEMS;
 
@@ -223,17 +223,6 @@ impl Ledger {
     }
 }
 
-/// Whether one ID has entries that debit different accounts, and a bank sent one of them. A look-up gives each
-/// ID's entries together.
-fn has_several_legs(entries: &[Entry]) -> bool {
-    let leg = |it: &Entry| it.result?.0.as_transfer().map(|it| (it.id, it.debit));
-    let mut by_id = entries.chunk_by(|a, b| leg(a).map(|it| it.0) == leg(b).map(|it| it.0));
-    by_id.any(|uses| {
-        uses.iter().any(|it| it.sender() != Some(Caller::Operator))
-            && uses.iter().any(|it| leg(it) != leg(&uses[0]))
-    })
-}
-
 /// The request that logs what the request `open` gives up. Its client ID is a hash of both, so that
 /// it runs once however often `open` is tried.
 fn record_request(open: RequestId, record: Vec<Control>) -> Result<Request, ConnectError> {
@@ -352,9 +341,8 @@ impl api::LedgerService for Ledger {
         let read = |query| read(&self.dispatcher, caller_context, query);
         let request = approvals::approval(caller_context, request.view(), read).await?;
         // After that linearizable read, the status has every raise that came before this call.
-        if self.shared.replica.status().await.level < Level::V6
-            && let Err(refusal) = forgotten_ids::check_unused(&request, read).await
-        {
+        let level = self.shared.replica.status().await.level;
+        if let Err(refusal) = forgotten_ids::check_unused(&request, level, read).await {
             return self.refuse(caller_context, &request, refusal).await;
         }
         self.write(caller_context, request).await
@@ -437,7 +425,13 @@ impl api::LedgerService for Ledger {
         decode::check_known(request.view())?;
         let caller = CallerContext::of(&context)?.caller;
         let query = receipts::decode_receipt(caller, request.view())?;
-        Response::ok(receipts::receipt(self.read(&context, query).await?)?)
+        let answer = self.read(&context, query).await?;
+        if answer.found == Found::NoProof(NoProof::NoEntry) && request.view().sender_bank.is_none()
+        {
+            let read = |query| self.read(&context, query);
+            repeated_ids::check_none(caller, [request.view().transfer_id], read).await?;
+        }
+        Response::ok(receipts::receipt(answer)?)
     }
 
     async fn get_consistency(
@@ -495,16 +489,10 @@ impl api::LedgerService for Ledger {
             }
             _ => return Err(encode::mismatch()),
         };
-        // A client of 0.4.0 would take any of those legs for the transfer that it has repeated.
-        if request.view().own_only
-            && !request.view().several_legs
-            && caller == Caller::Operator
-            && has_several_legs(&entries)
-            && self.shared.replica.status().await.level >= Level::V6
-        {
-            return Err(ConnectError::failed_precondition(
-                "several banks have used one of these IDs, which an old client would misread; upgrade the client, or set several_legs",
-            ));
+        if request.view().own_only {
+            let ids = request.view().ids.iter().copied();
+            let read = |query| self.read(&context, query);
+            repeated_ids::check_none(caller, ids, read).await?;
         }
         Response::ok(api::GetTransfersResponse {
             forgotten: forgotten.map(encode::forgotten_ids).into(),

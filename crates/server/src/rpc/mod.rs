@@ -48,6 +48,7 @@ mod subscribers;
 #[cfg(test)]
 mod receipt_vectors;
 mod receipts;
+mod repeated_ids;
 mod replica;
 mod request_body;
 mod rights;

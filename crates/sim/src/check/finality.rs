@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use mendlog_base::Position;
 use mendlog_ledger::{Operation, Outcome, Transfer, TransferId};
-use mendlog_state::{Entry, FirstUse, Repeat};
+use mendlog_state::{Entry, Repeat};
 
 use super::model::{Model, Owner, Sender};
 use super::{Guarantee, ensure};
@@ -24,13 +24,10 @@ pub(super) fn check<'a>(
             .is_some_and(|(_, outcome)| outcome.is_final_refusal() && outcome != Outcome::TooOld)
     }));
     for (first, repeats) in answers {
-        let frees_sender = |it: &&Repeat| {
-            !matches!(
-                it.1,
-                FirstUse::Unknown | FirstUse::Provisional | FirstUse::Same(_, Outcome::Accepted)
-            )
-        };
-        let indexes = repeats.iter().filter(frees_sender).map(|it| it.0);
+        let indexes = repeats
+            .iter()
+            .filter(|it| it.1.frees_sender())
+            .map(|it| it.0);
         refused.extend(indexes.map(|it| &log[first.0 as usize - 1 + it]));
     }
 

@@ -4,10 +4,10 @@
 //! true of the log, and whether the caller was entitled to it.
 
 use mendlog_base::Position;
-use mendlog_ledger::{Annex, Caller, Outcome, Request, Transfer};
+use mendlog_ledger::{Annex, Caller, Outcome, Request, Transfer, TransferKind};
 use mendlog_state::{Entry, FirstOutcomes, FirstUse, Repeat, WriteAnswer};
 
-use super::model::{Model, Owner};
+use super::model::{Model, Owner, moves_money};
 use super::reads::{is_sent_for, looked_up};
 use super::{Guarantee, ensure};
 use crate::{Coverage, Mark};
@@ -40,7 +40,10 @@ pub(super) fn check_complete(
             FirstUse::Same(..) => coverage.reach(Mark::RepeatGotFirstOutcome),
             FirstUse::Conflict(_) => coverage.reach(Mark::RepeatWasConflict),
             FirstUse::NeverRan(_) => coverage.reach(Mark::RepeatNeverRan),
-            FirstUse::Provisional | FirstUse::Unknown => {}
+            FirstUse::Provisional
+            | FirstUse::InDoubt(..)
+            | FirstUse::Unverifiable
+            | FirstUse::Unknown => {}
         }
     }
 }
@@ -113,10 +116,7 @@ pub(super) fn check_unsent(
         let told = repeats.iter().find(|it| it.0 == index).map(|it| it.1);
         let is_true = match told {
             Some(FirstUse::Unknown) => !question.may_wait,
-            Some(told @ (FirstUse::Provisional | FirstUse::Same(_, Outcome::Accepted))) => {
-                asked.is_true(told)
-            }
-            Some(told) => asked.is_true(told) && asked.is_final_or_forgotten(),
+            Some(told) => asked.is_true(told) && (!told.frees_sender() || asked.is_final(told)),
             None => asked.own_uses().all(|it| !is_decided(it)),
         };
         ensure!(
@@ -147,10 +147,18 @@ impl Asked<'_> {
             outcome_of(&looked_up(self.model, self.caller, entry)) == outcome
         };
         // The operator can repeat one bank's leg of a payment, and have paid another bank's.
+        // A payment under another date has another name than a refusal under this transfer's.
+        let date_named = |it: &Entry| transfer_of(it).filter(|it| it.named_by_date)?.created_at;
+        let is_namesake = |paid: &Entry, refusal: &Entry| {
+            let date = self.transfer.created_at;
+            self.transfer.id.date().is_none()
+                && date.is_some()
+                && date_named(refusal) == date
+                && date_named(paid).is_some_and(|it| Some(it) != date)
+        };
         let belies = |own: &Entry, refusal: Option<&Entry>| {
             was_paid(own)
-                && (refusal.is_none_or(|it| it.sender() == own.sender())
-                    || transfer_of(own).is_some_and(|it| it.debit == self.transfer.debit))
+                && refusal.is_none_or(|it| self.has_same_owner(own) && !is_namesake(own, it))
         };
         match told {
             FirstUse::Same(position, outcome) => at(position).is_some_and(|first| {
@@ -185,27 +193,49 @@ impl Asked<'_> {
                         .all(|it| !is_decided(it) || !self.is_same(it))
                     && attempt.is_none_or(|it| at(it).is_some_and(is_attempt))
             }
-            FirstUse::Provisional => {
-                !self
-                    .remembered_uses()
-                    .any(|it| self.is_same(it) && was_paid(it))
-                    || self.transfer.linked
-                    || self.follows_link
+            FirstUse::Provisional => !self
+                .remembered_uses()
+                .any(|it| self.is_same(it) && was_paid(it)),
+            FirstUse::InDoubt(position, Outcome::DuplicateId)
+                if matches!(self.transfer.kind, TransferKind::Post { .. })
+                    && at(position).is_some_and(|it| !self.is_copy(it) && !was_paid(it)) =>
+            {
+                true
             }
-            FirstUse::Unknown => true,
+            // The operator's duplicate can take a bank's ID without owning its own.
+            FirstUse::InDoubt(position, Outcome::DuplicateId) => {
+                let named = self.before.get(position.0 as usize - 1);
+                named.is_some_and(|it| {
+                    transfer_of(it).is_some_and(|it| it.id == self.transfer.id)
+                        && outcome_of(it) == Outcome::DuplicateId
+                        && (it.sender() == Some(self.caller)
+                            || is_sent_for(self.model, it, self.caller))
+                })
+            }
+            FirstUse::InDoubt(position, outcome) => {
+                at(position).is_some_and(|it| is_shown(it, outcome))
+            }
+            FirstUse::Unverifiable | FirstUse::Unknown => true,
         }
     }
 
-    /// Whether the ledger refuses an unsent transfer for ever, if it refuses it at all. A chain is stopped by
-    /// any of its members.
-    fn is_final_or_forgotten(&self) -> bool {
+    /// Whether the ledger refuses an unsent transfer for ever. A refused post or void promises only that it moved nothing.
+    fn is_final(&self, told: FirstUse) -> bool {
         let model = self.model;
         let sender = (self.caller, self.has_author);
         model.level() < mendlog_base::Level::V6
-            || self.transfer.linked
-            || self.follows_link
-            || !model.is_duplicate(sender, self.transfer)
+            || self.transfer.kind.closes().is_some() && matches!(told, FirstUse::Same(..))
             || model.refuses_for_ever(sender, self.transfer)
+    }
+
+    /// Whether an entry has used the ID for the owner of this transfer's.
+    fn has_same_owner(&self, entry: &Entry) -> bool {
+        let owner = self
+            .model
+            .owner_of((self.caller, self.has_author), self.transfer);
+        entry.sender().map(Owner::Sender) == Some(owner)
+            || self.model.took_for(owner, self.transfer.id, entry.position)
+            || transfer_of(entry).is_some_and(|it| it.debit == self.transfer.debit)
     }
 
     /// The earlier entries with this ID that the caller is entitled to hear of.
@@ -217,6 +247,7 @@ impl Asked<'_> {
             self.caller == Caller::Operator
                 || it.sender() == Some(self.caller)
                 || is_sent_for(self.model, it, self.caller)
+                || self.transfer.kind.closes().is_some() && self.is_copy(it)
                 || transfer_of(it).is_some_and(|loaded| {
                     loaded.loaded
                         && loaded.kind.closes().is_some()
@@ -227,8 +258,8 @@ impl Asked<'_> {
         })
     }
 
-    /// Those of [`Self::uses`] that the caller sent itself, or that another sender did from the same account
-    /// and for the same owner. A transfer that is named by its date is sought only under that date.
+    /// Those of [`Self::uses`] that the caller sent itself, or that another sender did for the same
+    /// owner. A transfer that is named by its date is sought only under that date.
     fn own_uses(&self) -> impl Iterator<Item = &Entry> {
         let has_date = |it: Transfer| it.created_at == self.transfer.created_at;
         self.uses().filter(move |it| {
@@ -244,7 +275,7 @@ impl Asked<'_> {
             .owner_of((self.caller, self.has_author), transfer);
         let has_owner = entry.sender().map(Owner::Sender) == Some(owner)
             || self.model.took_for(owner, transfer.id, entry.position);
-        let is_leg = |it: Transfer| it.debit == transfer.debit && it.kind.closes().is_none();
+        let is_leg = |it: Transfer| it.kind.closes().is_none();
         // The model is at the end of the log, and an account has no bank until it is opened.
         let opened_at = self.model.opened_at.get(&transfer.debit);
         let was_open = opened_at.is_some_and(|it| it.0 <= self.before.len() as u64);
@@ -264,23 +295,54 @@ impl Asked<'_> {
         })
     }
 
+    /// Whether an entry is this transfer, in this chain.
     fn is_same(&self, entry: &Entry) -> bool {
-        let Transfer {
-            created_at,
-            named_by_date,
-            id_checked,
-            loaded,
-            ..
-        } = self.transfer;
-        transfer_of(entry).map(|it| Transfer {
-            created_at,
-            named_by_date,
-            id_checked,
-            loaded,
-            linked: it.linked || it.loaded && self.transfer.linked,
-            ..it
-        }) == Some(self.transfer)
-            && entry.annex.get() == self.annex
+        let has_link = |it: Transfer| it.loaded || it.linked == self.transfer.linked;
+        self.is_copy(entry) && transfer_of(entry).is_some_and(has_link)
+    }
+
+    /// Whether an entry is this transfer, in any chain. A loaded one has only what a file can give.
+    fn is_copy(&self, entry: &Entry) -> bool {
+        let asked = self.transfer;
+        let Some(logged) = transfer_of(entry) else {
+            return false;
+        };
+        let redated = Transfer {
+            created_at: asked.created_at,
+            named_by_date: asked.named_by_date,
+            id_checked: asked.id_checked,
+            loaded: asked.loaded,
+            linked: asked.linked,
+            ..logged
+        };
+        if !logged.loaded {
+            return redated == asked && entry.annex.get() == self.annex;
+        }
+        let is_hold = |kind| {
+            matches!(
+                kind,
+                TransferKind::Hold { .. } | TransferKind::FirmHold { .. }
+            )
+        };
+        let has_kind = asked.kind.closes() == logged.kind.closes()
+            && (is_hold(asked.kind) && logged.kind != TransferKind::Funding
+                || !is_hold(logged.kind) && moves_money(asked) == moves_money(logged));
+        let has_amount = asked
+            .terms
+            .up_to
+            .map_or(asked.amount == logged.amount, |it| {
+                it.get() >= logged.amount
+            });
+        let bare = Transfer {
+            kind: asked.kind,
+            amount: asked.amount,
+            terms: asked.terms,
+            ..redated
+        };
+        has_kind
+            && has_amount
+            && bare == asked
+            && entry.annex.get().long_reference == self.annex.long_reference
     }
 }
 

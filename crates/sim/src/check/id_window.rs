@@ -33,6 +33,8 @@ pub(crate) struct WindowModel {
     refusing_dates: BTreeMap<Position, Timestamp>,
     /// The latest date that an `AllowDates` entry has allowed.
     allowed: Timestamp,
+    /// The most by which such a date has been ahead of its entry.
+    allowed_lead: std::time::Duration,
     /// Each client's request floor: its highest request number among the entries before the ID
     /// window.
     request_floors: BTreeMap<(Caller, ClientId), u64>,
@@ -93,6 +95,11 @@ impl WindowModel {
         self.allowed.max(time + seconds(FUTURE_SECONDS))
     }
 
+    /// Whether an `AllowDates` entry can have allowed `date` to a transfer that was logged at `time`.
+    pub fn may_have_allowed(&self, date: Timestamp, time: Timestamp) -> bool {
+        date <= self.allowed.min(time + self.allowed_lead)
+    }
+
     /// Whether this request may no longer run, because its client has an equal or higher request
     /// number among the entries that have left the ID window.
     pub fn has_lapsed(&self, id: RequestId) -> bool {
@@ -125,6 +132,7 @@ impl WindowModel {
             (Control::AcceptDisks { before }, Outcome::Accepted) => before <= entry.time,
             (Control::AllowDates { until }, Outcome::Accepted) => {
                 self.allowed = self.allowed.max(until);
+                self.allowed_lead = self.allowed_lead.max(until - entry.time);
                 until <= entry.time + seconds(24 * 3600)
             }
             (Control::MoveHorizon(to), Outcome::Accepted) => {

@@ -259,12 +259,6 @@ fn entry_for_receipt(model: &Model, log: &[Entry], caller: Caller, of: ReceiptOf
             let may_be_retry = |it: &&Entry| {
                 model.window.horizon.epochs > 0 && matches!(it.result, Some((_, Outcome::TooOld)))
             };
-            // A bank's entry never stands in for an older payment of the operator's own.
-            let has_own = |found: &[Entry]| found.iter().any(|it| it.sender() == Some(sender));
-            let with_kept = || look_up(model, log, caller, (Some(sender), None), true, &[id]);
-            if sender == Caller::Operator && !has_own(&found) && has_own(&with_kept()) {
-                return None;
-            }
             found.first().filter(|it| !may_be_retry(it))?.position
         }
     };
@@ -408,14 +402,14 @@ pub(super) fn is_sent_for(model: &Model, entry: &Entry, bank: Caller) -> bool {
         && transfer.is_some_and(|it| it.kind.closes().is_none() && model.may_see(bank, it.debit))
 }
 
-/// An entry as a look-up shows it. Of what the operator sent for it, a bank sees the attachment, and
-/// the outcome that it would have been told itself. That never has another bank's standing in it.
+/// An entry as a look-up shows it. Of what the operator sent for it, a bank sees the outcome that it
+/// would have been told itself. That never has another bank's standing in it, or the lack of an approval.
 pub(super) fn looked_up(model: &Model, caller: Caller, entry: &Entry) -> Entry {
     let mut shown = shown_to(caller, entry);
     if let Some((operation @ Operation::Transfer(transfer), outcome)) = entry.result
         && is_sent_for(model, entry, caller)
+        && !matches!(outcome as u8, 41 | 42)
     {
-        shown.annex = entry.annex.clone();
         if !matches!(outcome as u8, 16..=18) || model.may_see(caller, transfer.credit) {
             shown.result = entry.result;
         } else if let Some(&told) = model.told_to_payer.get(&entry.position) {
@@ -470,20 +464,27 @@ fn look_up(
         let at = |position: Position| &log[position.0 as usize - 1];
         let has = |position, outcome| at(position).result.is_some_and(|it| it.1 == outcome);
         let owner = sender.unwrap_or(caller);
+        let is_held_for = |position| {
+            times.is_none()
+                && position <= model.window.horizon.position
+                && model.open_hold(Caller::Operator, id) == Some(position)
+                && is_sent_for(model, at(position), owner)
+        };
         let is_in_use = |position, include_kept: bool| {
             position > model.window.horizon.position
                 || include_kept && model.keeps(id, position)
                 || model.open_hold(owner, id) == Some(position)
+                || is_held_for(position)
         };
         let is_searched = |&(_, position): &(Caller, Position)| match times {
-            Some(times) => is_searched_during(at(position), times),
+            Some(times) => is_searched_during(model, at(position), times),
             None => is_in_use(position, include_kept),
         };
         let searched = model.owners(id).iter().copied().filter(is_searched);
         let (lost, owners): (Vec<_>, Vec<_>) =
             searched.partition(|it| has(it.1, Outcome::DuplicateId));
         let is_own = |it: &(Caller, Position)| {
-            it.0 == owner || model.took_for(Owner::Sender(owner), id, it.1)
+            it.0 == owner || model.took_for(Owner::Sender(owner), id, it.1) || is_held_for(it.1)
         };
         let has_own = times.is_none() && owners.iter().any(is_own);
         let only = sender.or(has_own.then_some(caller));
@@ -503,7 +504,7 @@ fn look_up(
             let is_for = |it| {
                 it == sent_by && !is_later_leg || model.took_for(Owner::Sender(it), id, position)
             };
-            if (only.is_none_or(is_for) || stands_in(position))
+            if (only.is_none_or(is_for) || stands_in(position) || is_held_for(position))
                 && (caller == Caller::Operator
                     || caller == sent_by
                     || names(entry, was_theirs) && is_wanted)
@@ -636,9 +637,14 @@ fn names(entry: &Entry, wanted: impl Fn(AccountId) -> bool) -> bool {
 
 /// Whether a look-up of a range of times covers an entry: it was logged then, or it was logged
 /// earlier, and allowed a date that is over an hour ahead and not before that range.
-fn is_searched_during(entry: &Entry, times: &RangeInclusive<Timestamp>) -> bool {
+fn is_searched_during(model: &Model, entry: &Entry, times: &RangeInclusive<Timestamp>) -> bool {
     let judged = entry.result.filter(|it| it.1 != Outcome::TooOld);
-    let date = judged.and_then(|(operation, _)| operation.as_transfer()?.created_at);
+    let date = judged.and_then(|(operation, _)| {
+        let transfer = operation.as_transfer()?;
+        let in_id = super::id_window::date_in(transfer.id);
+        let in_id = in_id.filter(|&it| model.window.may_have_allowed(it, entry.time));
+        transfer.created_at.max(in_id)
+    });
     let is_allowed = date > Some(entry.time + crate::seconds(3600));
     times.contains(&entry.time)
         || times.contains(&shown_time(entry))

@@ -2,7 +2,7 @@
 //! `assert_guarantees_hold` checks each expiry against real time.
 
 use mendlog_base::{ReplicaId, Timestamp};
-use mendlog_ledger::{Operation, Outcome, Transfer};
+use mendlog_ledger::{Operation, Outcome, Transfer, TransferId};
 use mendlog_replica::{Call, Event, Rejection, Reply, Unavailability, WaitKind};
 use mendlog_sim::{
     Clock, Cluster, CrashKind, Messages, RuleAction, Setup, account, hold, millis, seconds,
@@ -660,14 +660,23 @@ fn a_date_is_allowed_only_as_far_as_the_clocks_leave_possible_and_the_logs_time_
         assert_eq!(cluster.ask(B, Call::Write(request)), Err(refusal));
         assert_eq!(cluster.status(B).open_holds, 1);
 
-        // A search from the payment's date finds it, although it was logged hours earlier.
-        let query = Query::TransfersDuring {
-            sender: None,
-            ids: vec![payment.id],
-            times: payment.created_at.unwrap()..=Timestamp(u64::MAX),
+        let date = payment.created_at.unwrap();
+        let dated_by_id = Transfer {
+            id: TransferId(u128::from(date.0 / 1_000_000) << 80 | 7 << 76 | 2 << 62),
+            ..transfer(1, 2, 5)
         };
-        let found = cluster.read(query);
-        assert!(matches!(found, Found::Transfers(entries, _) if entries.len() == 1));
+        cluster.commit(dated_by_id);
+
+        // A search from a payment's date finds it, although it was logged hours earlier.
+        for id in [payment.id, dated_by_id.id] {
+            let query = Query::TransfersDuring {
+                sender: None,
+                ids: vec![id],
+                times: dated_by_id.id.date().unwrap()..=Timestamp(u64::MAX),
+            };
+            let found = cluster.read(query);
+            assert!(matches!(found, Found::Transfers(entries, _) if entries.len() == 1));
+        }
         cluster.assert_guarantees_hold();
     }
 }

@@ -30,6 +30,7 @@ impl Found {
             }
             Self::Accounts(_)
             | Self::FirstOutcomes { .. }
+            | Self::RepeatedIds(_)
             | Self::TooMany
             | Self::NoAccount
             | Self::OpenHolds(_)

@@ -4,6 +4,7 @@
 //! names the sender gets only that sender's entry. A query that names no sender gets the caller's
 //! own entry if there is one, and otherwise all matching entries that the caller may see. Because
 //! all matches are returned, a bank cannot hide another bank's payment by using the same ID first.
+//! No query follows an ID from the namespace that it names into another.
 //!
 //! Both of those queries search the ID window, and `TransfersOrKept` adds the undated IDs from before
 //! it. `TransfersDuring` searches a range of time instead.
@@ -17,7 +18,8 @@ use std::ops::{Range, RangeInclusive};
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    BankId, Caller, Ledger, MAX_DATE_LEAD, MAX_ITEMS, Operation, Outcome, TransferId, WindowState,
+    AllowedDates, BankId, Caller, Ledger, MAX_DATE_LEAD, MAX_ITEMS, Operation, Outcome, TransferId,
+    WindowState,
 };
 use mendlog_store::Damage;
 
@@ -36,74 +38,41 @@ impl StateMachine {
         include_kept: bool,
     ) -> Result<(Position, Found), Damage> {
         let owner = sender.unwrap_or(caller);
-        let (position, repeats, (horizon, old_holds, forgotten)) = loop {
-            let start = self.position();
-            let repeats = self.repeats(start, (caller, owner), ids)?;
-            let (position, state) = self.with_ledger(|ledger| {
-                let own = ids.iter().map(|&id| (owner, id));
-                let holds = old_holds(ledger, own.chain(repeats.iter().copied()), include_kept);
-                let forgotten = include_kept.then(|| {
-                    let times = shared::forgotten_times(ledger, (caller, sender), &repeats);
-                    (
-                        times,
-                        ledger.keeps_ids_since(),
-                        ledger.may_need_checked_ids(caller),
-                        ledger.has_unchecked_early_ids(),
-                    )
-                });
-                (ledger.window().horizon, holds, forgotten)
+        let (position, (horizon, old_holds, placed_for, forgotten)) = self.with_ledger(|ledger| {
+            let forgotten = include_kept.then(|| {
+                (
+                    shared::forgotten_times(ledger, (caller, sender)),
+                    ledger.keeps_ids_since(),
+                    ledger.may_need_checked_ids(caller),
+                    ledger.has_unchecked_early_ids(),
+                )
             });
-            // The answer must be true at one position, and a repeat may have been logged meanwhile.
-            if position == start || self.repeats(position, (caller, owner), ids)? == repeats {
-                break (position, repeats, state);
-            }
-        };
+            (
+                ledger.window().horizon,
+                old_holds(ledger, owner, ids, include_kept),
+                old_holds_placed_for(ledger, owner, ids),
+                forgotten,
+            )
+        });
         let window = horizon.epochs..u32::MAX;
         let mut lost = Vec::new();
-        let mut answered = BTreeSet::new();
         let mut not_own = Vec::new();
-        let mut candidates = Vec::new();
-        let in_use = |sender, ids: &[TransferId]| {
-            let found = self.read(position, |it| {
-                owners(it, window.clone(), include_kept, sender, ids)
-            })?;
-            let holds = ids.iter().map(|&id| old_holds.get(&(sender, id)).copied());
-            Ok::<_, Damage>(Vec::from_iter(
-                holds.zip(found).map(|(hold, it)| hold.or(it)),
-            ))
-        };
-        let own = in_use(owner, ids)?;
+        let mut candidates = Vec::from_iter(placed_for.values().copied());
+        let in_index = self.read(position, |it| {
+            owners(it, window.clone(), include_kept, owner, ids)
+        })?;
+        let holds = ids.iter().map(|id| old_holds.get(id).copied());
+        let own = Vec::from_iter(holds.zip(in_index).map(|(hold, it)| hold.or(it)));
         let duplicates = self.duplicates_among(position, own.iter().flatten().copied())?;
-        let repeated = BTreeSet::from_iter(repeats.iter().map(|&(_, id)| id));
-        let mut unanswered = Vec::new();
         for (&id, own) in ids.iter().zip(own) {
-            if own.is_none() && repeated.contains(&id) {
-                unanswered.push((owner, id));
-            }
             match own {
-                Some(own) if !duplicates.contains(&own) => {
-                    candidates.push(own);
-                    answered.insert(id);
-                }
+                Some(own) if !duplicates.contains(&own) => candidates.push(own),
+                None if placed_for.contains_key(&id) => {}
                 duplicate => {
                     lost.extend(duplicate);
                     not_own.push(id);
                 }
             }
-        }
-        for &(bank, id) in &repeats {
-            if let Some(owner) = in_use(bank, &[id])?[0] {
-                candidates.push(owner);
-                answered.insert(id);
-            } else {
-                unanswered.push((bank, id));
-            }
-            not_own.push(id);
-        }
-        // A client searches the archive only for an ID with no entry, so one leg would hide another.
-        unanswered.retain(|(_, id)| include_kept && answered.contains(id));
-        for (sender, id) in unanswered {
-            candidates.extend(self.forgotten_uses(position, sender, id, horizon.time)?);
         }
         let mut visible = Vec::new();
         if owner != Caller::Operator {
@@ -157,15 +126,7 @@ impl StateMachine {
         let mut positions = self.read(position, |it| {
             candidates_in(it, epochs.clone(), false, sender, ids)
         })?;
-        if sender != Some(caller) {
-            return Ok(positions);
-        }
-        for (bank, id) in self.repeats(position, (caller, caller), ids)? {
-            positions.extend(self.read(position, |it| {
-                candidates_in(it, epochs.clone(), false, Some(bank), &[id])
-            })?);
-        }
-        if caller != Caller::Operator {
+        if sender == Some(caller) && caller != Caller::Operator {
             positions.extend(self.sent_before_raise(position, caller, (epochs, false), ids)?);
         }
         Ok(positions)
@@ -207,7 +168,10 @@ impl StateMachine {
                 || self.sent_for(it) == sender
                 || is_loaded_closing(it)
         };
-        found.retain(|it| is_during(it, times) && (caller == Caller::Operator || is_senders(it)));
+        let (_, allowed) = self.with_ledger(|it| it.window().allowed);
+        found.retain(|it| {
+            is_during(it, times, allowed) && (caller == Caller::Operator || is_senders(it))
+        });
         let lost = found.iter().filter(|it| self.may_have_lost(it));
         let lost = Vec::from_iter(lost.map(|it| it.position));
         found.retain(|it| !is_duplicate(it));
@@ -306,19 +270,40 @@ impl StateMachine {
     }
 }
 
-/// The holds from before the ID window that own any of these senders' IDs.
+/// The holds from before the ID window that own any of these IDs of `sender`.
 fn old_holds(
     ledger: &Ledger,
-    ids: impl Iterator<Item = (Caller, TransferId)>,
+    sender: Caller,
+    ids: &[TransferId],
     include_kept: bool,
-) -> BTreeMap<(Caller, TransferId), Position> {
-    let horizon = ledger.window().horizon;
-    let hold = |(sender, id)| match include_kept {
+) -> BTreeMap<TransferId, Position> {
+    before_window(ledger, ids, |id| match include_kept {
         true => ledger.hold_owning(sender, id),
         false => ledger.open_hold(sender, id),
-    };
-    ids.filter(|_| horizon.epochs > 0)
-        .filter_map(|it| Some((it, hold(it).filter(|&at| at <= horizon.position)?)))
+    })
+}
+
+/// The open holds from before the ID window that the operator has placed or loaded for `owner`, if that is a bank.
+fn old_holds_placed_for(
+    ledger: &Ledger,
+    owner: Caller,
+    ids: &[TransferId],
+) -> BTreeMap<TransferId, Position> {
+    before_window(ledger, ids, |id| match owner {
+        Caller::Bank(bank) => ledger.operators_hold_for(bank, id),
+        Caller::Operator => None,
+    })
+}
+
+/// The IDs for which `find` gives a position before the ID window.
+fn before_window(
+    ledger: &Ledger,
+    ids: &[TransferId],
+    find: impl Fn(TransferId) -> Option<Position>,
+) -> BTreeMap<TransferId, Position> {
+    let horizon = ledger.window().horizon;
+    let ids = ids.iter().filter(|_| horizon.epochs > 0);
+    ids.filter_map(|&id| Some((id, find(id).filter(|&at| at <= horizon.position)?)))
         .collect()
 }
 
@@ -335,8 +320,8 @@ fn is_loaded_closing(entry: &Entry) -> bool {
 /// Whether a search of `times` covers an entry. Callers search for a transfer from shortly before
 /// its date, so one that was allowed a date far ahead counts as logged at any time up to that date.
 /// A loaded transfer also counts at the time that it has kept.
-fn is_during(entry: &Entry, times: &RangeInclusive<Timestamp>) -> bool {
-    let latest = allowed_date(entry).unwrap_or(entry.time);
+fn is_during(entry: &Entry, times: &RangeInclusive<Timestamp>, allowed: AllowedDates) -> bool {
+    let latest = allowed_date(entry, allowed).unwrap_or(entry.time);
     entry.time <= *times.end() && latest >= *times.start() || times.contains(&entry.shown_time())
 }
 
@@ -355,9 +340,13 @@ pub(super) fn searched_times(
 }
 
 /// A transfer's date, if only an `AllowDates` entry can have kept it from being too far ahead.
-fn allowed_date(entry: &Entry) -> Option<Timestamp> {
+fn allowed_date(entry: &Entry, allowed: AllowedDates) -> Option<Timestamp> {
     let (operation, outcome) = entry.result?;
-    let date = operation.as_transfer()?.created_at?;
+    let transfer = operation.as_transfer()?;
+    // An ID is accepted with any date, but is then kept for good unless that date was allowed.
+    let latest = allowed.until.min(entry.time + allowed.lead);
+    let in_id = transfer.id.date().filter(|&it| it <= latest);
+    let date = transfer.created_at.max(in_id)?;
     let was_judged = !matches!(outcome, Outcome::TooOld | Outcome::DuplicateId);
     (was_judged && date - entry.time > MAX_DATE_LEAD).then_some(date)
 }
@@ -427,7 +416,7 @@ pub(super) fn owners(
 }
 
 /// Like [`owners`], for any keys.
-fn owners_of(
+pub(super) fn owners_of(
     reader: &LogReader,
     epochs: Range<u32>,
     include_kept: bool,

@@ -39,6 +39,7 @@ impl StateMachine {
                 ref ids,
                 ref times,
             } => self.transfers_during(caller, sender, ids, times)?,
+            Query::RepeatedIds(ref ids) => self.repeated_ids(caller, ids)?,
             Query::FirstOutcomes(ref question) => self.first_outcomes(caller, question)?,
             Query::Statement {
                 account,

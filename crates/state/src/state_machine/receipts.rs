@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use mendlog_base::{Level, Position};
-use mendlog_ledger::{Caller, TransferId};
+use mendlog_ledger::Caller;
 use mendlog_receipt::{Consistency, Receipt};
 use mendlog_store::Damage;
 
@@ -169,27 +169,12 @@ impl StateMachine {
                     horizon.epochs > 0
                         && matches!(entry.result, Some((_, mendlog_ledger::Outcome::TooOld)))
                 };
-                // The operator may have sent one leg of a payment, and repeated another.
+                // A bank's ID may have been used by the operator too.
                 let own = entries.iter().find(|it| it.sender() == Some(sender));
                 let owner = own.or(entries.first()).filter(|it| !is_retry(it));
-                let is_repeated = sender == Caller::Operator && own.is_none() && owner.is_some();
-                if is_repeated && self.has_older_use_by_operator(caller, id)? {
-                    return Ok((position, None));
-                }
                 Ok((position, owner.map(|entry| entry.position)))
             }
         }
-    }
-
-    /// Whether the operator has used `id` itself, before the ID window. A bank's entry is then another payment.
-    fn has_older_use_by_operator(&self, caller: Caller, id: TransferId) -> Result<bool, Damage> {
-        let operator = Some(Caller::Operator);
-        let (_, Found::TransfersOrKept(entries, ..)) =
-            self.transfers(caller, operator, &[id], true)?
-        else {
-            unreachable!("a look-up of kept transfers finds them");
-        };
-        Ok(entries.iter().any(|it| it.sender() == operator))
     }
 
     /// Reads the unredacted entry at `wanted`, if `caller` may see it. A bank may see the entries

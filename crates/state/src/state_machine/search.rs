@@ -164,6 +164,7 @@ impl Query {
                 ]);
             }
             Self::Accounts(_)
+            | Self::RepeatedIds(_)
             | Self::OpenHolds { .. }
             | Self::IncomingHolds { .. }
             | Self::AccountList { .. }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use mendlog_base::{Level, Position, Timestamp};
+use mendlog_base::{Level, Timestamp};
 use mendlog_ledger::{
     BankId, Caller, Control, Horizon, Limit, Operation, Outcome, Request, SetLimit, Transfer,
 };
@@ -118,13 +118,6 @@ fn first_use(archived: &Archived, request: Request, stage: Stage) -> Option<Firs
     repeats.first().map(|it| it.1)
 }
 
-fn frees_sender(told: FirstUse) -> bool {
-    !matches!(
-        told,
-        FirstUse::Unknown | FirstUse::Provisional | FirstUse::Same(_, Outcome::Accepted)
-    )
-}
-
 /// Sends the history's next transfer, or only asks about it.
 fn attempt(archived: &mut Archived, history: &mut History, horizon: Horizon, rng: &mut Rng) {
     let level = archived.rig.state_machine.stats().level;
@@ -155,11 +148,8 @@ fn attempt(archived: &mut Archived, history: &mut History, horizon: Horizon, rng
         };
         let told = first_use(archived, request, unsent);
         history.story += &format!("checked, {told:?}");
-        if let Some(told) = told.filter(|&it| frees_sender(it)) {
-            // A use that has left the window is reported as history.
-            let is_in_window = |at: Position| at > horizon.position;
-            let is_final = matches!(told, FirstUse::Same(at, _) | FirstUse::Conflict(Some((at, _))) if is_in_window(at));
-            history.note_freed(transfer, promises_finality && is_final);
+        if told.is_some_and(FirstUse::frees_sender) {
+            history.note_freed(transfer, promises_finality);
         }
         return;
     }
@@ -169,13 +159,13 @@ fn attempt(archived: &mut Archived, history: &mut History, horizon: Horizon, rng
     let told = first_use(archived, request, logged);
     history.story += &format!("{outcome:?}, {told:?}");
     assert!(
-        told != Some(FirstUse::Unknown) || outcome == Outcome::IdUnverifiable,
+        told != Some(FirstUse::Unknown),
         "no answer, although all history can be read:{}",
         history.story
     );
     match told {
         _ if outcome == Outcome::Accepted => history.note_payment(transfer),
-        Some(told) if frees_sender(told) => history.note_freed(transfer, promises_finality),
+        Some(told) if told.frees_sender() => history.note_freed(transfer, promises_finality),
         None if outcome.is_final_refusal() => history.note_freed(transfer, promises_finality),
         _ => {}
     }

@@ -56,6 +56,15 @@ impl Archived {
     }
 
     pub fn at_level(geometry: Geometry, level: Level) -> Self {
+        let mut archived = Self::empty(geometry, level);
+        archived
+            .rig
+            .commit(&[request(FILLER + 1, 1, (1..=12).map(account))]);
+        archived
+    }
+
+    /// A ledger with no accounts.
+    pub fn empty(geometry: Geometry, level: Level) -> Self {
         let rig = Rig::at_level(geometry, level);
         let archive = Store::new(
             Arc::new(MemoryDisk::default()),
@@ -69,9 +78,6 @@ impl Archived {
             filler: 0,
         };
         archived.commit_control(Control::SetIdWindow(WINDOW));
-        archived
-            .rig
-            .commit(&[request(FILLER + 1, 1, (1..=12).map(account))]);
         archived
     }
 

@@ -21,3 +21,4 @@ mod shared_id_reads;
 mod snapshots;
 mod statement_index;
 mod traffic;
+mod verdicts;

@@ -234,6 +234,7 @@ impl Model {
                 Found::Transfers(found, self.horizon())
             }
             Query::TransfersOrKept { .. }
+            | Query::RepeatedIds(_)
             | Query::FirstOutcomes(_)
             | Query::Positions(_)
             | Query::Cycle { .. }

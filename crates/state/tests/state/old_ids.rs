@@ -355,7 +355,7 @@ fn neither_use_of_a_forgotten_id_is_paid_again_once_both_have_been_logged_as_too
         let paid = [paid_at.0 - 1, paid_at.0].map(|it| FirstUse::Same(Position(it), Accepted));
         let second = match level {
             Level::V6 => (DuplicateId, paid[1]),
-            _ => (IdUnverifiable, FirstUse::Unknown),
+            _ => (IdUnverifiable, FirstUse::Unverifiable),
         };
         assert_eq!(told, [(DuplicateId, paid[0]), second]);
     }
@@ -468,7 +468,7 @@ fn a_bank_learns_nothing_of_the_operators_old_transfer_between_other_banks() {
 
         let due = match taken_by_operator(path) {
             DuplicateId => (DuplicateId, FirstUse::Conflict(None)),
-            refusal => (refusal, FirstUse::Unknown),
+            refusal => (refusal, FirstUse::Unverifiable),
         };
         assert_eq!(repeat(archived, STRANGER, transfer(1, 3, 2)), due);
         assert!(
@@ -586,4 +586,34 @@ fn no_bank_is_told_that_it_has_used_an_id_of_the_operators_from_below_level_5() 
         }
         assert_eq!(pay(archived, PAYEE, checked(transfer(1, 2, 3))), Accepted);
     }
+}
+
+/// Bug S615.
+#[test]
+fn a_check_finds_a_post_that_was_forgotten_early_although_the_raise_logged_none() {
+    let archived = &mut Archived::at_level(GEOMETRY, Level::SAFEGUARDS);
+    let hold = Transfer {
+        kind: TransferKind::Hold {
+            timeout_seconds: 1000,
+        },
+        ..transfer(1, 1, 2)
+    };
+    let post = Transfer {
+        kind: TransferKind::Post { hold: hold.id },
+        ..transfer(dated_ahead(archived, Duration::from_secs(1200)), 1, 2)
+    };
+    let request = next_request(archived, PAYER, &[hold, post].map(Operation::Transfer));
+    assert_eq!(archived.send(&request).unwrap(), [Accepted; 2]);
+    let paid = FirstUse::Same(archived.rig.head().position, Accepted);
+    archived.forget();
+    raise(archived, &[Level::V5]);
+    raise_as_checked(archived);
+
+    let question = Query::FirstOutcomes(Box::new(FirstOutcomes {
+        request: next_request(archived, PAYER, &[Operation::Transfer(post)]),
+        stage: UNSENT,
+        may_wait: true,
+    }));
+    let answer = archived.reading_archive().query(PAYER, &question).unwrap();
+    assert!(matches!(answer.found, Found::FirstOutcomes { repeats, .. } if repeats == [(0, paid)]));
 }

@@ -148,9 +148,9 @@ async fn a_new_given_id_is_paid_on_an_upgraded_ledger_while_the_archive_is_down(
     run_as(&cluster, "bank-1", "import new.csv --deadline 15s").assert_ok();
 }
 
+/// Bug W148.
 #[tokio::test]
-#[should_panic(expected = "the look-up needs the archive")]
-async fn known_bug_w148_the_operator_finds_a_recent_leg_while_the_archive_is_down() {
+async fn the_operator_finds_a_recent_leg_while_the_archive_is_down() {
     let mut cluster = at_level(5).await;
     let first = pay(1, 2, 5).with_id(Uuid::new_v4());
     banks(&cluster)[0].pay(first.clone()).await.unwrap();

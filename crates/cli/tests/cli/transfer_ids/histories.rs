@@ -288,9 +288,18 @@ async fn look_up(
     let has_sent = |history: &&History| history.so_far().any(|it| it.0.sender == caller);
     for asked in Vec::from_iter(histories.iter().filter(has_sent)).chunks(200) {
         let ids = Vec::from_iter(asked.iter().map(|it| it.id()));
-        for named in [Some(Sender::Own), None] {
-            let found = client.find_transfers(named, &ids).await.unwrap().entries;
-            let found = BTreeSet::from_iter(found.iter().map(|it| it.position));
+        // The operator's payments are among the IDs of the banks that they debit.
+        let banks = [1, 2].map(|it| Some(Sender::Bank(it)));
+        let namings: &[&[Option<Sender>]] = match caller {
+            0 => &[&[Some(Sender::Operator), banks[0], banks[1]]],
+            _ => &[&[Some(Sender::Own)], &[None]],
+        };
+        for named in namings {
+            let mut found = BTreeSet::new();
+            for &sender in *named {
+                let entries = client.find_transfers(sender, &ids).await.unwrap().entries;
+                found.extend(entries.iter().map(|it| it.position));
+            }
             for history in asked {
                 let mut own = history.so_far().filter(|it| it.0.sender == caller);
                 if own.any(|(attempt, ..)| {

@@ -2,7 +2,8 @@
 
 use std::time::SystemTime;
 
-use mendlog_client::{Error, Outcome, Search, Sender, Uuid};
+use mendlog_client::{Change, Error, Outcome, Search, Sender, Uuid};
+use serde_json::json;
 
 use super::once::{at_level, balance, raise};
 use super::{banks, outcome, pay};
@@ -41,6 +42,11 @@ async fn a_bank_is_told_the_first_outcome_of_what_was_paid_before_the_cluster_ha
 
     let [payer, payee, _] = banks(&cluster);
     assert_eq!(payer.pay(payment.clone()).await.unwrap(), first);
+    // A client that reads no repeats is told of a duplicate.
+    let transfer = json!({"id": payment.id, "debitAccount": 11, "creditAccount": 12, "amount": 5});
+    let request = json!({"clientId": Uuid::new_v4(), "requestNumber": 1, "transfers": [transfer]});
+    let answer = cluster.curl("certs/bank-1", "LedgerService/CreateTransfers", &request);
+    assert_eq!(answer.unwrap()["outcomes"], json!(["OUTCOME_DUPLICATE_ID"]));
     let onward = payee.pay(pay(12, 11, 1).with_id(payment.id)).await;
     assert!(matches!(onward, Err(Error::Precondition(_))), "{onward:?}");
     assert_eq!(balance(&cluster, 12).await, 5);
@@ -102,4 +108,72 @@ async fn the_manuals_instant_payment_is_named_by_its_date_and_counts_toward_no_l
     let said = run_as(&cluster, "bank-1", &hold).assert_ok();
     assert!(said.starts_with("already held"), "{said}");
     assert_eq!(balance(&cluster, 2).await, 2500);
+}
+
+/// Bug U16.
+#[tokio::test]
+async fn an_auditors_check_gets_the_operators_answer() {
+    let cluster = crate::roles::with_holders(1).await;
+    let id = Uuid::new_v4();
+    cluster
+        .client()
+        .pay(pay(1, 2, 5).with_id(id))
+        .await
+        .unwrap();
+    let next_leg = json!({"id": id, "debitAccount": 2, "creditAccount": 1, "amount": 5});
+    for holder in ["certs/operator", "certs/auditor"] {
+        let request = json!({"transfers": [next_leg]});
+        let answer = cluster.curl(holder, "LedgerService/CheckTransfers", &request);
+        assert_eq!(
+            answer.unwrap()["repeats"][0]["kind"],
+            "REPEAT_KIND_PROVISIONAL"
+        );
+    }
+}
+
+/// Bug S614.
+#[tokio::test]
+async fn an_approval_pays_no_id_that_was_named_by_its_date_and_then_forgotten() {
+    let cluster = at_level(6).await;
+    let [payer, ..] = banks(&cluster);
+    let [alice, bob] =
+        ["alice", "bob"].map(|it| cluster.client_as(&format!("certs/operator-{it}")));
+    let id = Uuid::new_v4();
+    let named_now = |id| pay(1, 2, 5).named_by_date(id, SystemTime::now());
+    let [first, kept] = [named_now(id), pay(1, 2, 5).with_id(Uuid::new_v4())];
+    let paid = payer
+        .submit(vec![first.clone(), kept.clone()])
+        .await
+        .unwrap();
+    forget(&cluster).await;
+
+    let approve = async |transfer| {
+        let _ = alice
+            .propose(Change::Transfers(vec![transfer]))
+            .await
+            .unwrap();
+        let proposal = bob.proposals().await.unwrap().proposals.pop().unwrap();
+        bob.approve(&proposal).await
+    };
+    for again in [pay(1, 2, 5).with_id(id), named_now(id)] {
+        let approved = approve(again).await;
+        assert!(
+            matches!(approved, Err(Error::Precondition(_))),
+            "{approved:?}"
+        );
+    }
+    // The ledger refuses these by itself, so they get their first outcomes.
+    for (again, position) in [first, kept].into_iter().zip(paid.first_position..) {
+        let receipt = approve(again).await.unwrap().iter().next().unwrap();
+        assert_eq!(
+            (receipt.outcome, receipt.position),
+            (Outcome::Accepted, position)
+        );
+    }
+    approve(named_now(Uuid::new_v4()))
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
+    assert_eq!(balance(&cluster, 2).await, 15);
 }

@@ -68,7 +68,7 @@ async fn a_forgotten_id_is_neither_paid_again_by_a_proposal_nor_hidden_by_anothe
     };
     let said = propose(5000).assert_ok();
     assert!(said.starts_with("already paid"), "{said}");
-    propose(5001).assert_fails(6, "already used");
+    propose(5001).assert_fails(5, "do not pay under a new ID");
     let again = Change::Transfers(vec![pay(1, 2, 5000).with_id(operators.id)]);
     let alice = cluster.client_as("certs/operator-alice");
     let position = alice.propose(again).await.unwrap().first_position;
@@ -103,10 +103,11 @@ async fn approval_pays_a_forgotten_id(level: u8) -> bool {
     let proposed = alice.propose(Change::Transfers(vec![payment])).await;
     assert_eq!(proposed.unwrap().outcomes, [Outcome::Proposed]);
     let proposal = bob.proposals().await.unwrap().proposals.pop().unwrap();
-    match bob.approve(&proposal).await {
-        Err(Error::Precondition(why)) => assert!(level == 5 && why.contains("already used")),
-        answer => _ = answer.unwrap(),
-    }
+    let approved = bob.approve(&proposal).await;
+    assert!(
+        matches!(&approved, Err(Error::Precondition(why)) if why.contains("already used")),
+        "{approved:?}"
+    );
     if level == 5 {
         let new = vec![pay(3, 4, 1).with_id(Uuid::new_v4())];
         let proposed = alice.propose(Change::Transfers(new)).await;
@@ -343,9 +344,15 @@ async fn a_bank_and_the_operator_make_one_payment_under_one_id() {
 
 #[tokio::test]
 async fn the_command_does_not_pay_again_under_the_other_senders_forgotten_id() {
-    for (whose, first, second) in [
-        (Some(1), "bank-1", "operator"),
-        (None, "operator", "bank-1"),
+    // The operator's ID is kept for good unless its bank has made the same choice, so only that conflict is final.
+    for (whose, first, second, (code, why)) in [
+        (
+            Some(1),
+            "bank-1",
+            "operator",
+            (5, "do not pay under a new ID"),
+        ),
+        (None, "operator", "bank-1", (6, "already used")),
     ] {
         let cluster = at_level(5).await;
         choose_id_with_date(&cluster, whose).await;
@@ -360,7 +367,7 @@ async fn the_command_does_not_pay_again_under_the_other_senders_forgotten_id() {
         let line = |amount, id| format!("pay --from 1 --to 2 --amount {amount} --id {id}");
         let said = run_as(&cluster, second, &line(5, id)).assert_ok();
         assert!(said.starts_with("already paid"), "{second}: {said}");
-        run_as(&cluster, second, &line(6, id)).assert_fails(6, "already used");
+        run_as(&cluster, second, &line(6, id)).assert_fails(code, why);
         run_as(&cluster, second, &line(70, Uuid::new_v4())).assert_ok();
         let onward = format!("pay --from 2 --to 3 --amount 1 --id {id}");
         run_as(&cluster, "bank-2", &onward).assert_ok();
@@ -460,7 +467,7 @@ async fn the_search_before_a_write_finds_what_the_other_sender_has_paid_within_t
 }
 
 #[tokio::test]
-async fn the_operators_own_look_up_finds_a_shared_id_after_the_window() {
+async fn the_operators_look_up_finds_a_shared_id_under_its_bank_after_the_window() {
     let cluster = at_level(5).await;
     let payment = pay(1, 2, 5);
     let paid = banks(&cluster)[0].pay(payment.clone()).await.unwrap();
@@ -468,7 +475,7 @@ async fn the_operators_own_look_up_finds_a_shared_id_after_the_window() {
     let operator = cluster.client();
     assert_eq!(operator.pay(payment.clone()).await.unwrap(), paid);
     let found = operator
-        .find_transfers(Some(mendlog_client::Sender::Own), &[payment.id])
+        .find_transfers(Some(mendlog_client::Sender::Bank(1)), &[payment.id])
         .await
         .unwrap();
     assert!(

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use mendlog_client::{Client, HoldState, Outcome, Search, Sender, Uuid};
+use mendlog_client::{Client, Error, HoldState, Outcome, Search, Sender, Uuid};
 use serde_json::json;
 
 use super::once::{at_level, balance, dated_now, raise};
@@ -13,7 +13,11 @@ use crate::roles::run_as;
 
 /// The positions that a look-up of one's own ID finds, at any age.
 async fn own_uses(client: &Client, id: Uuid) -> Vec<u64> {
-    let found = client.find_transfers(Some(Sender::Own), &[id]).await;
+    uses_by(client, Sender::Own, id).await
+}
+
+async fn uses_by(client: &Client, sender: Sender, id: Uuid) -> Vec<u64> {
+    let found = client.find_transfers(Some(sender), &[id]).await;
     Vec::from_iter(found.unwrap().entries.iter().map(|it| it.position))
 }
 
@@ -43,13 +47,16 @@ async fn the_operator_finds_a_banks_payment_long_after_it_has_repeated_it() {
     forget(&cluster).await;
     cluster.kill([0]).start([0]).settle().await;
     let operator = cluster.client();
-    for ((_, payment), position) in payments.iter().zip(positions) {
-        assert_eq!(
-            own_uses(&operator, payment.id).await.first(),
-            Some(&position)
-        );
+    for ((bank, payment), position) in payments.iter().zip(positions) {
+        let own = operator
+            .find_transfers(Some(Sender::Own), &[payment.id])
+            .await;
+        assert!(matches!(own, Err(Error::Precondition(_))), "{own:?}");
+        let payer = Sender::Bank(*bank as u32 + 1);
+        let uses = uses_by(&operator, payer, payment.id).await;
+        assert_eq!(uses.first(), Some(&position));
         let before_the_repeat = Search {
-            sender: Some(Sender::Own),
+            sender: Some(payer),
             until: Some(paid_by),
             ..Search::default()
         };
@@ -108,9 +115,9 @@ async fn the_operator_can_repeat_each_leg_of_a_payment_that_was_passed_on() {
     assert_eq!(balance(&cluster, 3).await, 5);
 }
 
-/// Bug W147.
+/// Bugs W147, U8 and U9.
 #[tokio::test]
-async fn from_level_6_only_a_caller_that_can_read_several_legs_is_given_them() {
+async fn the_operator_must_name_the_bank_of_an_id_that_it_has_repeated() {
     let mut cluster = at_level(5).await;
     let id = Uuid::new_v4();
     let legs = [pay(1, 2, 5), pay(2, 9, 5)].map(|it| it.with_id(id));
@@ -125,27 +132,34 @@ async fn from_level_6_only_a_caller_that_can_read_several_legs_is_given_them() {
             "LedgerService/GetTransfers",
             &request,
         )?;
-        Ok::<_, String>(answer["entries"].as_array().unwrap().len())
+        Ok::<_, String>(answer["entries"].as_array().map_or(0, Vec::len))
     };
-    let old = json!({"ids": [id], "ownOnly": true, "includeKept": true});
-    assert_eq!(entries(&cluster, "operator", old.clone()), Ok(2));
+    let own = pay(3, 1, 1);
+    outcome(&cluster.client(), own.clone()).await;
 
-    raise(&mut cluster, 6).await;
-
-    let refusal = entries(&cluster, "operator", old.clone());
-    assert_eq!(refusal, Err("failed_precondition".into()));
-    assert_eq!(entries(&cluster, "bank-1", old), Ok(1));
-    for (request, count) in [
-        (
-            json!({"ids": [id], "ownOnly": true, "severalLegs": true}),
-            2,
-        ),
-        (json!({"ids": [id]}), 2),
-        (json!({"ids": [single.id], "ownOnly": true}), 1),
-    ] {
-        assert_eq!(entries(&cluster, "operator", request), Ok(count));
+    for level in [5, 6] {
+        if level > 5 {
+            raise(&mut cluster, level).await;
+        }
+        let own_only = json!({"ids": [id], "ownOnly": true, "includeKept": true});
+        assert_eq!(entries(&cluster, "bank-1", own_only.clone()), Ok(1));
+        for request in [
+            own_only,
+            json!({"ids": [id], "ownOnly": true, "since": 1}),
+            json!({"ids": [own.id, single.id], "ownOnly": true}),
+        ] {
+            let refusal = entries(&cluster, "operator", request);
+            assert_eq!(refusal, Err("failed_precondition".into()));
+        }
+        for (request, count) in [
+            (json!({"ids": [id]}), 2),
+            (json!({"ids": [id], "senderBank": 0}), 0),
+            (json!({"ids": [id], "senderBank": 2}), 1),
+            (json!({"ids": [own.id], "ownOnly": true}), 1),
+        ] {
+            assert_eq!(entries(&cluster, "operator", request), Ok(count));
+        }
     }
-    assert_eq!(own_uses(&cluster.client(), id).await.len(), 2);
 }
 
 #[tokio::test]
@@ -216,10 +230,10 @@ async fn the_operators_refusal_for_an_account_that_was_not_open_is_the_banks_too
 }
 
 #[tokio::test]
-async fn the_receipt_of_a_shared_id_is_accepted_whichever_sender_is_named() {
+async fn the_receipt_of_a_shared_id_is_found_under_its_bank_and_its_first_sender() {
     let cluster = at_level(5).await;
     let senders = [cluster.client(), cluster.client_as("certs/bank-1")];
-    for (first, named) in [(0, "1"), (1, "operator")] {
+    for (first, named) in [(0, "1"), (0, "operator"), (1, "1")] {
         let payment = pay(1, 2, 5);
         senders[first].pay(payment.clone()).await.unwrap();
         senders[1 - first].pay(payment.clone()).await.unwrap();
@@ -421,13 +435,18 @@ async fn the_operators_receipt_of_its_own_old_id_is_not_that_of_a_banks_other_pa
             &format!("receipt get {id} --keys keys"),
         )
     };
-    receipt(own.id).assert_fails(4, "--position");
-    receipt(only_repeated.id).assert_ok();
+    for id in [own.id, only_repeated.id] {
+        assert_ne!(receipt(id).code, Some(0));
+        operate(
+            &cluster,
+            &format!("receipt get {id} --sender 2 --keys keys"),
+        );
+    }
 }
 
+/// Bug S412.
 #[tokio::test]
-#[should_panic(expected = "it got the receipt of a transfer that it never repeated")]
-async fn known_bug_s412_the_operator_gets_no_receipt_of_a_banks_later_transfer() {
+async fn the_operator_gets_no_receipt_of_a_banks_later_transfer() {
     let cluster = at_level(5).await;
     let id = Uuid::new_v4();
     let paid = pay(2, 3, 7).with_id(id);

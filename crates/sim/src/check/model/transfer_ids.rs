@@ -79,11 +79,6 @@ impl Model {
                 && uses(Caller::Operator).any(|at| at < self.window.carried.end)
     }
 
-    /// Whether a transfer would be a duplicate now, unless that is for an open hold.
-    pub(crate) fn is_duplicate(&self, sender: Sender, transfer: Transfer) -> bool {
-        self.is_taken(sender.0, transfer) || self.shared_use(sender, transfer).is_some()
-    }
-
     /// Whether no date will refuse a repeat of a transfer that is logged at `time`.
     pub(super) fn is_undated(&self, sender: Sender, transfer: Transfer, time: Timestamp) -> bool {
         let by_date = self.names_by_date(sender, transfer);

@@ -35,7 +35,7 @@ pub(super) fn is_look_up(
             || names(entry, |id| model.may_see(caller, id));
         may_see
             && *shown == looked_up(model, caller, entry)
-            && is_asked_for(model, log, caller, sender, entry)
+            && is_asked_for(model, caller, sender, entry)
             && (shows_duplicates || !has_outcome(entry, Outcome::DuplicateId))
     };
     let owner = sender.unwrap_or(caller);
@@ -78,7 +78,7 @@ pub(super) fn is_receipt(
         (None, Found::Receipt(shown)) => {
             let entry = &log[shown.0.position.0 as usize - 1];
             id_of(entry) == Some(id)
-                && is_asked_for(model, log, caller, Some(sender), entry)
+                && is_asked_for(model, caller, Some(sender), entry)
                 && !has_outcome(entry, Outcome::DuplicateId)
                 && is_receipt_of(entry.position)
         }
@@ -101,28 +101,15 @@ fn in_window(
     due
 }
 
-/// Whether an entry is among the uses of `sender`, or of anyone if no sender is named. The operator's uses
-/// include those of each bank for which it has sent the ID. No bank is shown another sender's refusal unasked.
-fn is_asked_for(
-    model: &Model,
-    log: &[Entry],
-    caller: Caller,
-    sender: Option<Caller>,
-    entry: &Entry,
-) -> bool {
+/// Whether an entry is among the uses of `sender`, or of anyone if no sender is named. No bank is shown another
+/// sender's refusal unasked.
+fn is_asked_for(model: &Model, caller: Caller, sender: Option<Caller>, entry: &Entry) -> bool {
     let is_of = |owner: Caller| {
         entry.sender() == Some(owner)
             || is_sent_for(model, entry, owner)
             || is_loaded(entry) && names(entry, |id| model.may_see(owner, id))
     };
-    let was_repeated = |bank| {
-        let mut sent = log.iter().filter(|it| id_of(it) == id_of(entry));
-        sent.any(|it| is_sent_for(model, it, bank))
-    };
     match sender {
-        Some(Caller::Operator) if caller == Caller::Operator => {
-            is_of(caller) || entry.sender().is_some_and(was_repeated)
-        }
         Some(sender) => is_of(sender),
         None => caller == Caller::Operator || is_of(caller) || is_accepted_transfer(entry),
     }

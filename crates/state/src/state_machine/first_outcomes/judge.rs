@@ -1,7 +1,7 @@
 //! Compares transfers with the earlier uses of their IDs. It reads nothing.
 
 use mendlog_base::Position;
-use mendlog_ledger::{Annex, Caller, Outcome, Transfer};
+use mendlog_ledger::{Annex, Caller, IdOwner, Outcome, Terms, Transfer, TransferKind};
 
 use crate::{Entry, FirstUse};
 
@@ -12,8 +12,22 @@ pub(super) struct Use {
     pub sender: Option<Caller>,
     pub transfer: Transfer,
     pub outcome: Outcome,
-    /// Whether it is the same transfer as the one asked about, apart from its date.
+    /// Whether it is the same transfer as the one asked about, apart from its date and its chain.
     pub is_same: bool,
+    /// Whether its ID has the same owner. The operator's use may be another bank's leg of a payment.
+    pub has_same_owner: bool,
+}
+
+impl Use {
+    /// Whether it was neither too old nor a duplicate. Those outcomes say nothing about the uses before it.
+    fn is_decided(&self) -> bool {
+        !matches!(self.outcome, Outcome::TooOld | Outcome::DuplicateId)
+    }
+
+    /// Whether it has paid the transfer that is asked about, perhaps in another chain.
+    pub fn is_payment(&self) -> bool {
+        self.is_same && self.outcome == Outcome::Accepted
+    }
 }
 
 /// A transfer that is asked about, and the uses of its ID that have been found.
@@ -21,10 +35,12 @@ pub(super) struct Asked<'a> {
     pub caller: Caller,
     pub transfer: Transfer,
     pub annex: Annex<'a>,
+    /// Whose IDs decide whether it is a repeat.
+    pub owner: IdOwner,
     /// Later entries are no earlier use.
     pub last: Position,
-    /// Whether the ledger has said that its ID is in use.
-    pub is_duplicate: bool,
+    /// Its own outcome, if it has been logged.
+    pub outcome: Option<Outcome>,
     /// In the order of the log.
     pub uses: Vec<Use>,
     /// Whether some history that could have another use has not been read.
@@ -32,25 +48,62 @@ pub(super) struct Asked<'a> {
 }
 
 impl Asked<'_> {
-    /// Whether `entry` is this transfer, in all but its date and the bytes of its attachment.
+    /// Whether the ledger has said that its ID is in use.
+    pub fn is_duplicate(&self) -> bool {
+        self.outcome == Some(Outcome::DuplicateId)
+    }
+
+    /// Whether `entry` is this transfer, in all but its date, its chain and the bytes of its attachment.
     pub fn resembles(&self, entry: &Entry) -> bool {
-        let other = entry.result.and_then(|it| it.0.as_transfer().copied());
-        let redated = other.map(|it| Transfer {
+        let Some(other) = entry.result.and_then(|it| it.0.as_transfer().copied()) else {
+            return false;
+        };
+        if other.loaded {
+            return self.was_loaded_as(&other, entry.reference());
+        }
+        let redated = Transfer {
             created_at: self.transfer.created_at,
             named_by_date: self.transfer.named_by_date,
             id_checked: self.transfer.id_checked,
             loaded: self.transfer.loaded,
-            // A chain is loaded without its links.
-            linked: it.linked || it.loaded && self.transfer.linked,
-            ..it.as_sent()
-        });
-        redated == Some(self.transfer)
+            linked: self.transfer.linked,
+            ..other.as_sent()
+        };
+        redated == self.transfer
             && entry.annex.get().long_reference == self.annex.long_reference
             && entry.attachment().len() + entry.annex.omitted() == self.annex.attachment.len()
     }
 
+    /// Whether this transfer would have been loaded as `loaded`. A file has no links, attachments, terms or
+    /// returns. It has a hold's deadline but not its timeout, and may have a posted hold as one payment.
+    fn was_loaded_as(&self, loaded: &Transfer, reference: &str) -> bool {
+        use TransferKind::{FirmHold, Funding, Hold, Immediate, Return, Void};
+        let sent = &self.transfer;
+        let has_kind = match (sent.kind, loaded.kind) {
+            (Hold { .. } | FirmHold { .. }, Hold { .. } | FirmHold { .. } | Immediate) => true,
+            (Return { .. }, Immediate) | (Immediate | Funding, Immediate | Funding) => true,
+            (Void { hold, .. }, Void { hold: voided, .. }) => hold == voided,
+            (sent, loaded) => sent == loaded,
+        };
+        let has_amount = match sent.terms {
+            Terms {
+                up_to: Some(most), ..
+            } => loaded.amount <= most.get(),
+            Terms { .. } => loaded.amount == sent.amount,
+        };
+        let own_reference = match self.annex.long_reference {
+            "" => sent.reference.as_str(),
+            long => long,
+        };
+        (sent.id, sent.debit, sent.credit) == (loaded.id, loaded.debit, loaded.credit)
+            && has_kind
+            && has_amount
+            // Release 0.6.0 trimmed the references that it loaded.
+            && [own_reference, own_reference.trim()].contains(&reference)
+    }
+
     /// Records an entry with the transfer's ID. If it resembles the transfer, it must have its attachment.
-    pub fn add(&mut self, entry: &Entry) {
+    pub fn add(&mut self, entry: &Entry, has_same_owner: bool) {
         let Some((operation, outcome)) = &entry.result else {
             return;
         };
@@ -63,17 +116,21 @@ impl Asked<'_> {
         let place = self
             .uses
             .binary_search_by_key(&entry.position, |it| it.position);
-        if let Err(nth) = place
-            && is_earlier
-        {
-            let found = Use {
-                position: entry.position,
-                sender: entry.sender(),
-                transfer,
-                outcome: *outcome,
-                is_same: self.resembles(entry) && entry.attachment() == self.annex.attachment,
-            };
-            self.uses.insert(nth, found);
+        match place {
+            Ok(nth) => self.uses[nth].has_same_owner |= has_same_owner,
+            Err(nth) if is_earlier => {
+                let has_attachment = transfer.loaded || entry.attachment() == self.annex.attachment;
+                let found = Use {
+                    position: entry.position,
+                    sender: entry.sender(),
+                    transfer,
+                    outcome: *outcome,
+                    is_same: self.resembles(entry) && has_attachment,
+                    has_same_owner,
+                };
+                self.uses.insert(nth, found);
+            }
+            Err(_) => {}
         }
     }
 
@@ -81,15 +138,45 @@ impl Asked<'_> {
     /// by its date, and the dates differ. If it resembles this transfer, the date is more likely wrong.
     pub fn is_namesake(&self, entry: &Entry) -> bool {
         let other = entry.result.and_then(|it| it.0.as_transfer().copied());
-        self.transfer.named_by_date
-            && other.is_some_and(|it| it.named_by_date && it.created_at != self.transfer.created_at)
+        self.transfer.named_by_date && other.is_some_and(|it| !self.has_name_of(&it))
     }
 
-    /// Whether a transfer with this ID and this debit account was accepted. A payment that is
-    /// passed on keeps its UETR, but debits another account.
-    pub fn has_paid_leg(&self) -> bool {
-        let mut uses = self.uses.iter();
-        uses.any(|it| it.outcome == Outcome::Accepted && it.transfer.debit == self.transfer.debit)
+    /// Whether this transfer has the name of an earlier one with its ID and its owner. A date is part of that name only
+    /// if the earlier one is named by it, and has none in its ID.
+    pub fn has_name_of(&self, earlier: &Transfer) -> bool {
+        !earlier.named_by_date
+            || earlier.id.date().is_some()
+            || earlier.created_at == self.transfer.created_at
+    }
+
+    /// Drops the uses that must not decide the answer. How many of those a search meets depends on where the ID
+    /// window is, and a retry must get the same answer.
+    pub fn drop_superseded(&mut self) {
+        // What the operator sent for another bank matters only if nothing else explains the refusal.
+        let is_logged = self.outcome.is_some();
+        let is_owners = |it: &Use| {
+            it.has_same_owner && (it.is_decided() || is_logged && it.outcome == Outcome::TooOld)
+        };
+        if self.uses.iter().any(is_owners) {
+            self.uses.retain(|it| it.has_same_owner);
+        }
+        let uses = std::mem::take(&mut self.uses);
+        let has_name = |it: &Use| self.has_name_of(&it.transfer);
+        let is_own_attempt = |it: &Use| {
+            it.is_payment() || it.is_same && it.is_decided() && it.transfer.named_by_date
+        };
+        let has_own_attempt = uses.iter().any(|it| is_own_attempt(it) && has_name(it));
+        // The ledger had forgotten every other name before this entry could take the ID.
+        let holder = uses.iter().rfind(|it| it.is_decided() && is_logged);
+        let holder = holder.map(|it| it.position);
+        let counts = |it: &Use| has_name(it) || !has_own_attempt && Some(it.position) >= holder;
+        self.uses = uses.into_iter().filter(counts).collect();
+    }
+
+    /// Whether any transfer was accepted under this one's name.
+    pub fn has_paid_name(&self) -> bool {
+        let mut uses = self.decided();
+        uses.any(|it| it.outcome == Outcome::Accepted && self.has_name_of(&it.transfer))
     }
 
     /// What this transfer moved, if it is a sweep and `first_use` says that it was accepted.
@@ -98,23 +185,19 @@ impl Asked<'_> {
             return None;
         };
         let first = self.uses.iter().find(|it| it.position == position)?;
-        first.transfer.is_sweep().then_some(first.transfer.amount)
+        self.transfer.is_sweep().then_some(first.transfer.amount)
     }
 
-    /// Whether the same transfer was accepted.
+    /// Whether the same transfer was accepted, in any chain.
     pub fn was_paid(&self) -> bool {
-        let mut uses = self.uses.iter();
-        uses.any(|it| it.is_same && it.outcome == Outcome::Accepted)
+        self.uses.iter().any(Use::is_payment)
     }
 
-    /// The uses that were not too old. That refusal says nothing about the uses before it, and nor, to
-    /// the operator, does another leg of the payment.
+    /// The owner's uses that say what became of the ID.
     pub fn decided(&self) -> impl Iterator<Item = &Use> {
-        let has_one_leg = self.caller != Caller::Operator || self.transfer.kind.closes().is_some();
-        self.uses.iter().filter(move |it| {
-            it.outcome != Outcome::TooOld
-                && (has_one_leg || it.transfer.debit == self.transfer.debit)
-        })
+        self.uses
+            .iter()
+            .filter(|it| it.has_same_owner && it.is_decided())
     }
 
     /// Whether the uses found so far fail to show what became of the transfer.
@@ -127,16 +210,13 @@ impl Asked<'_> {
     fn first_attempt(&self) -> Option<&Use> {
         // A refusal says that no money has moved under the ID. That is untrue if a different
         // transfer was accepted under it, other than another bank's leg of the same payment.
-        let is_untrue = |refusal: &Use| {
-            self.uses.iter().any(|it| {
-                it.outcome == Outcome::Accepted
-                    && (it.sender == refusal.sender || it.transfer.debit == self.transfer.debit)
-            })
-        };
+        let has_moved_money = self.decided().any(|it| it.outcome == Outcome::Accepted);
+        // A chain is loaded without its links.
+        let has_link = |it: &Use| it.transfer.loaded || it.transfer.linked == self.transfer.linked;
         let is_attempt = |it: &&Use| match it.outcome {
-            Outcome::Accepted => it.is_same,
+            Outcome::Accepted => it.is_same && has_link(it),
             Outcome::DuplicateId => false,
-            _ => it.is_same && !is_untrue(it),
+            _ => it.is_same && has_link(it) && !has_moved_money,
         };
         self.uses.iter().filter(is_attempt).min_by_key(|it| {
             (
@@ -148,20 +228,21 @@ impl Asked<'_> {
         })
     }
 
-    /// The conflict with the use that matters most: one that has moved money, if any has.
-    fn conflict(&self) -> FirstUse {
-        let shown = self
-            .uses
-            .iter()
-            .filter(|it| it.outcome != Outcome::DuplicateId);
-        let rival = shown.min_by_key(|it| {
+    /// The use that matters most: one that has moved money, if any has.
+    pub fn rival(&self) -> Option<&Use> {
+        let uses = self.uses.iter();
+        let shown = uses.filter(|it| it.outcome != Outcome::DuplicateId);
+        shown.min_by_key(|it| {
             (
+                !it.is_payment(),
                 it.outcome != Outcome::Accepted,
                 it.outcome == Outcome::TooOld,
-                it.transfer.debit != self.transfer.debit,
             )
-        });
-        FirstUse::Conflict(rival.map(|it| (it.position, it.outcome)))
+        })
+    }
+
+    fn conflict(&self) -> FirstUse {
+        FirstUse::Conflict(self.rival().map(|it| (it.position, it.outcome)))
     }
 }
 
@@ -188,7 +269,9 @@ pub(super) fn logged(chain: &[Asked]) -> Vec<FirstUse> {
     }
     let explain = |(asked, attempt): (&Asked, _)| match attempt {
         Some(attempt) => attempt,
-        None if asked.uses.is_empty() && asked.is_duplicate => FirstUse::Unknown,
+        // The operator's own key can be that of a duplicate for another bank, which no look-up shows.
+        None if asked.is_duplicate() && asked.caller == Caller::Operator => asked.conflict(),
+        None if asked.uses.is_empty() && asked.is_duplicate() => FirstUse::Unknown,
         None if asked.uses.is_empty() => FirstUse::NeverRan(None),
         None => asked.conflict(),
     };
@@ -210,14 +293,8 @@ pub(super) fn unsent(chain: &[Asked]) -> Vec<Option<FirstUse>> {
         return attempts;
     }
     let conflict = |asked: &Asked| {
-        let transfer = &asked.transfer;
-        // A post or a void shares its ID with nobody, unless it was loaded.
-        let is_shared = |it: &Use| {
-            it.transfer.debit == transfer.debit && transfer.kind.closes().is_none()
-                || it.transfer.loaded
-        };
         let mut decided = asked.uses.iter().filter(|it| it.outcome != Outcome::TooOld);
-        let is_used = decided.any(|it| it.sender == Some(asked.caller) || is_shared(it));
+        let is_used = decided.any(|it| it.has_same_owner || it.sender == Some(asked.caller));
         is_used.then(|| asked.conflict())
     };
     chain.iter().map(conflict).collect()
@@ -225,7 +302,7 @@ pub(super) fn unsent(chain: &[Asked]) -> Vec<Option<FirstUse>> {
 
 #[cfg(test)]
 mod tests {
-    use mendlog_ledger::{AccountId, Reference, TransferId, TransferKind};
+    use mendlog_ledger::{AccountId, Reference, TransferId};
 
     use super::*;
 
@@ -240,7 +317,7 @@ mod tests {
             created_at: None,
             named_by_date: false,
             id_checked: false,
-            terms: mendlog_ledger::Terms::NONE,
+            terms: Terms::NONE,
             loaded: false,
             reference: Reference::EMPTY,
         };
@@ -253,13 +330,15 @@ mod tests {
                 transfer,
                 outcome,
                 is_same,
+                has_same_owner: true,
             });
         Asked {
             caller: Caller::Operator,
             transfer,
             annex: Annex::NONE,
+            owner: IdOwner::Sender(Caller::Operator),
             last: Position(100),
-            is_duplicate: false,
+            outcome: None,
             uses: uses.collect(),
             is_in_doubt: false,
         }

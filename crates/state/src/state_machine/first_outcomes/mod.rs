@@ -9,10 +9,8 @@ mod judge;
 mod promise;
 mod search;
 
-use std::collections::BTreeMap;
-
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{Caller, Outcome};
+use mendlog_ledger::{Caller, IdOwner, Outcome};
 use mendlog_store::Damage;
 
 use self::judge::Asked;
@@ -27,7 +25,7 @@ impl StateMachine {
         question: &FirstOutcomes,
     ) -> Result<(Position, Found), Damage> {
         let position = self.position();
-        let mut asked = asked_by(caller, question, position);
+        let mut asked = self.asked_by(caller, question, position)?;
         let mut search = Search {
             state_machine: self,
             caller,
@@ -37,35 +35,29 @@ impl StateMachine {
         };
         let mut repeats: Vec<Repeat> = match question.stage {
             Stage::Logged(_, ref outcomes) => {
-                let mut indexes = first_use::repeats(outcomes).peekable();
-                let wanted = asked.iter_mut().zip(0..);
-                let wanted = wanted.filter(|(_, nth)| indexes.next_if_eq(nth).is_some());
-                let (unverifiable, others): (Vec<_>, Vec<_>) =
-                    wanted.partition(|it| outcomes[it.1] == Outcome::IdUnverifiable);
-                for (doubt, wanted) in [
-                    (Doubt::UntilOwnerIsFound, others),
-                    (Doubt::OnlyIfInUse, unverifiable),
-                ] {
-                    let mut wanted = Vec::from_iter(wanted.into_iter().map(|it| it.0));
-                    if !wanted.is_empty() {
-                        search.find(caller, doubt, reborrowed(&mut wanted))?;
-                    }
-                    // A bank's own IDs have all that the operator sent for it.
-                    if caller == Caller::Operator && question.request.author().is_some() {
-                        self.find_other_senders(&mut search, doubt, wanted)?;
-                    }
-                }
-                let uses = Vec::from_iter(chains(&asked).flat_map(judge::logged));
-                first_use::repeats(outcomes)
-                    .map(|nth| (nth, uses[nth]))
-                    .collect()
+                let is_unverifiable = |it: &&mut Asked| it.outcome == Some(Outcome::IdUnverifiable);
+                let wanted = asked.iter_mut();
+                let wanted = wanted.filter(|it| it.outcome.is_some_and(first_use::is_repeat));
+                let (unverifiable, others) = wanted.partition(is_unverifiable);
+                search.find_all(Doubt::UntilOwnerIsFound, others)?;
+                search.find_all(Doubt::OnlyIfInUse, unverifiable)?;
+                asked.iter_mut().for_each(Asked::drop_superseded);
+                let uses = chains(&asked).flat_map(judge::logged).enumerate();
+                let explained = uses.zip(outcomes);
+                let explained = explained.filter(|it| first_use::is_repeat(*it.1));
+                explained.map(|it| it.0).collect()
             }
+            // The ledger refuses only the IDs that it remembers, so this also seeks those that it has forgotten.
             Stage::Unsent {
                 trusts_dates,
                 since,
             } => {
                 search.since = since;
-                self.check_unsent(&mut search, &mut asked, trusts_dates)?
+                let doubt = Doubt::UntilPaid { trusts_dates };
+                search.find_all(doubt, asked.iter_mut().collect())?;
+                asked.iter_mut().for_each(Asked::drop_superseded);
+                let uses = chains(&asked).flat_map(judge::unsent).enumerate();
+                uses.filter_map(|(nth, it)| Some((nth, it?))).collect()
             }
         };
         self.withhold_unless_final(position, question, &asked, &mut repeats)?;
@@ -80,72 +72,65 @@ impl StateMachine {
         Ok((position, found))
     }
 
-    /// The ledger refuses only the IDs that it remembers, so this also seeks those that it has
-    /// forgotten, of either sender that can debit a transfer's account.
-    fn check_unsent(
+    /// The transfers of a question that is answered at `position`, with no uses found yet.
+    fn asked_by<'a>(
         &self,
-        search: &mut Search,
-        asked: &mut [Asked],
-        trusts_dates: bool,
-    ) -> Result<Vec<Repeat>, Damage> {
-        let caller = search.caller;
-        let doubt = Doubt::UntilPaid { trusts_dates };
-        search.find(caller, doubt, asked.iter_mut().collect())?;
-        self.find_other_senders(search, doubt, asked.iter_mut().collect())?;
-        let uses = chains(asked).flat_map(judge::unsent).enumerate();
-        Ok(uses.filter_map(|(nth, it)| Some((nth, it?))).collect())
-    }
-
-    /// Adds the uses by the other sender that can debit each transfer's account.
-    fn find_other_senders(
-        &self,
-        search: &mut Search,
-        doubt: Doubt,
-        wanted: Vec<&mut Asked>,
-    ) -> Result<(), Damage> {
-        let caller = search.caller;
-        // A hold closes only once, so the other sender's posts and voids do not matter.
-        let unpaid = wanted.into_iter();
-        let unpaid = unpaid.filter(|it| it.transfer.kind.closes().is_none() && !it.was_paid());
-        let mut by_other = BTreeMap::<Caller, Vec<&mut Asked>>::new();
-        for asked in unpaid {
-            let (_, bank) = self.with_ledger(|it| it.bank_of(asked.transfer.debit));
-            let other = match (caller, bank.map(Caller::Bank)) {
-                (Caller::Operator, Some(bank)) => bank,
-                (_, bank) if bank == Some(caller) => Caller::Operator,
-                _ => continue,
+        caller: Caller,
+        question: &'a FirstOutcomes,
+        position: Position,
+    ) -> Result<Vec<Asked<'a>>, Damage> {
+        let request = &question.request;
+        let items = request.operations().zip(request.annexed_items()).zip(0..);
+        let mut asked = Vec::from_iter(items.map(|((operation, (_, annex)), nth)| {
+            let (last, outcome) = match &question.stage {
+                Stage::Logged(first, outcomes) => (*first + nth, outcomes.get(nth as usize)),
+                Stage::Unsent { .. } => (position + 1, None),
             };
-            by_other.entry(other).or_default().push(asked);
+            Asked {
+                caller,
+                transfer: *operation.as_transfer().expect("it asks about transfers"),
+                annex,
+                owner: IdOwner::Sender(caller),
+                last,
+                outcome: outcome.copied(),
+                uses: Vec::new(),
+                is_in_doubt: false,
+            }
+        }));
+        // Without TLS the operator is the only sender, and owns every ID.
+        let is_shared = |it: &&mut Asked| {
+            caller == Caller::Operator
+                && request.author().is_some()
+                && it.transfer.kind.closes().is_none()
+                && it.outcome.is_none_or(first_use::is_repeat)
+        };
+        for asked in asked.iter_mut().filter(is_shared) {
+            match self.owner_of_operators(position, asked) {
+                Ok(owner) => asked.owner = owner,
+                Err(damage) if question.may_wait => return Err(damage),
+                Err(_) => asked.is_in_doubt = true,
+            }
         }
-        for (other, wanted) in by_other {
-            search.find(other, doubt, wanted)?;
-        }
-        Ok(())
+        Ok(asked)
     }
-}
 
-/// A shorter loan of the same transfers.
-fn reborrowed<'a, 'b>(asked: &'a mut [&mut Asked<'b>]) -> Vec<&'a mut Asked<'b>> {
-    asked.iter_mut().map(|it| &mut **it).collect()
-}
-
-/// The transfers of a question that is answered at `position`, with no uses found yet.
-fn asked_by(caller: Caller, question: &FirstOutcomes, position: Position) -> Vec<Asked<'_>> {
-    let request = &question.request;
-    let items = request.operations().zip(request.annexed_items()).zip(0..);
-    let asked = items.map(|((operation, (_, annex)), nth)| Asked {
-        caller,
-        transfer: *operation.as_transfer().expect("it asks about transfers"),
-        annex,
-        last: match &question.stage {
-            Stage::Logged(first, _) => *first + nth,
-            Stage::Unsent { .. } => position + 1,
-        },
-        is_duplicate: matches!(&question.stage, Stage::Logged(_, it) if it[nth as usize] == Outcome::DuplicateId),
-        uses: Vec::new(),
-        is_in_doubt: false,
-    });
-    asked.collect()
+    /// The owner of the ID of the operator's transfer. If that has been logged, it is the owner at that time, so
+    /// that opening the debit account does not change the answer to a retry.
+    fn owner_of_operators(&self, position: Position, asked: &Asked) -> Result<IdOwner, Damage> {
+        let debit = asked.transfer.debit;
+        let (_, (owner, was_debited_early)) = self.with_ledger(|ledger| {
+            let owner = ledger.id_owner(Caller::Operator, Some(debit));
+            (owner, ledger.was_debited_early(debit))
+        });
+        if let IdOwner::Sender(Caller::Bank(bank)) = owner
+            && was_debited_early
+            && asked.outcome.is_some()
+            && !self.read(position, |it| it.is_in_feed(bank, asked.last))?
+        {
+            return Ok(IdOwner::Account(debit));
+        }
+        Ok(owner)
+    }
 }
 
 /// A transfer that is not linked to any other is a chain of one.

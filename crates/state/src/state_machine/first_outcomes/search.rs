@@ -10,7 +10,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use mendlog_base::{Level, Position, Timestamp};
-use mendlog_ledger::{Caller, MAX_ALLOWED_LEAD, MAX_DATE_LEAD, Outcome, Transfer, TransferId};
+use mendlog_ledger::{
+    Caller, IdOwner, MAX_ALLOWED_LEAD, MAX_DATE_LEAD, Outcome, Transfer, TransferId,
+};
 use mendlog_store::Damage;
 
 use super::judge::{Asked, Use};
@@ -38,6 +40,8 @@ pub(super) enum Doubt {
     /// The ledger may accept the transfer. A refusal is not enough to stop at, since it may be the
     /// late retry of a payment.
     UntilPaid { trusts_dates: bool },
+    /// The archive is not searched.
+    None,
 }
 
 impl Doubt {
@@ -50,6 +54,7 @@ impl Doubt {
     /// Whether the uses found so far leave the archive to be searched.
     fn remains(self, asked: &Asked, forgotten: &Forgotten) -> bool {
         match self {
+            Self::None => false,
             Self::OnlyIfInUse => {
                 let is_old = asked
                     .transfer
@@ -57,7 +62,10 @@ impl Doubt {
                     .is_some_and(|it| it <= forgotten.until);
                 (is_old || !asked.uses.is_empty()) && !asked.was_paid()
             }
-            Self::UntilPaid { .. } => !asked.has_paid_leg() || forgotten.may_have_run_before(asked),
+            Self::UntilPaid { .. } => {
+                let is_paid = asked.was_paid() || asked.has_paid_name();
+                !is_paid || forgotten.may_have_run_before(asked)
+            }
             Self::UntilOwnerIsFound => {
                 // Below level 5, the other sender's use left the caller free to pay, before it or after.
                 let may_have_paid_too =
@@ -94,10 +102,13 @@ impl Forgotten {
     /// Whether the transfer may have run and been forgotten before its ID came with another date.
     fn may_have_run_before(&self, asked: &Asked) -> bool {
         let date = asked.transfer.created_at;
+        let is_redated = |it: &Use| it.transfer.named_by_date || asked.transfer.named_by_date;
+        let is_redated = |it: &Use| is_redated(it) && asked.transfer.id.date().is_none();
         self.random.is_some()
             && date.is_some_and(|it| it <= self.until)
             && !asked.decided().any(|it| {
-                it.transfer.created_at == date || it.is_same && it.outcome == Outcome::Accepted
+                // An ID that is named by its date can have been paid under two dates.
+                it.transfer.created_at == date || it.is_payment() && !is_redated(it)
             })
     }
 }
@@ -115,16 +126,84 @@ pub(super) struct Search<'a> {
 }
 
 impl Search<'_> {
+    /// Adds the uses of their IDs to `wanted`, by every sender that could have sent them. The owner's IDs come
+    /// first, and no others are searched for a transfer that was paid.
+    pub fn find_all(&mut self, doubt: Doubt, mut wanted: Vec<&mut Asked>) -> Result<(), Damage> {
+        let senders = Vec::from_iter(wanted.iter().map(|it| self.senders_of(it)));
+        for turn in 0..3 {
+            let mut by_sender = BTreeMap::<Caller, Vec<&mut Asked>>::new();
+            for (asked, senders) in wanted.iter_mut().zip(&senders) {
+                if let Some(&sender) = senders.get(turn).filter(|_| !asked.was_paid()) {
+                    by_sender.entry(sender).or_default().push(asked);
+                }
+            }
+            for (sender, wanted) in by_sender {
+                // A bank's own IDs have all that the operator sent for it, but for the unshared uses that it has
+                // reused. The search of its archived IDs finds even those.
+                let is_covered = |it: &&mut Asked| {
+                    self.caller != Caller::Operator
+                        && sender != self.caller
+                        && it.outcome.is_some()
+                        && it.transfer.kind.closes().is_none()
+                };
+                let (covered, others) = wanted.into_iter().partition(is_covered);
+                self.find(sender, Doubt::None, covered)?;
+                self.find(sender, doubt, others)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The senders whose IDs may have a use of the transfer's, in the order of the search.
+    fn senders_of(&self, asked: &Asked) -> Vec<Caller> {
+        let Transfer {
+            kind,
+            debit,
+            credit,
+            ..
+        } = asked.transfer;
+        let (_, ([payer, payee], has_unshared_ids)) = self.state_machine.with_ledger(|it| {
+            let banks = [debit, credit].map(|account| it.bank_of(account).map(Caller::Bank));
+            let was_raised = it.carried_ids().is_some();
+            (banks, was_raised || it.unshared_through() > Position(0))
+        });
+        let caller = self.caller;
+        let is_party = caller == Caller::Operator || [payer, payee].contains(&Some(caller));
+        let is_logged = asked.outcome.is_some();
+        let mut senders = vec![caller];
+        match asked.owner {
+            // Either bank or the operator can close a hold.
+            _ if kind.closes().is_some() && is_party => {
+                for sender in [Some(Caller::Operator), payer, payee].into_iter().flatten() {
+                    if !senders.contains(&sender) {
+                        senders.push(sender);
+                    }
+                }
+            }
+            IdOwner::Sender(bank) if bank != caller => senders.insert(0, bank),
+            // The ledger may once have had TLS, and banks.
+            IdOwner::Sender(Caller::Operator) => senders.extend(payer),
+            _ if payer == Some(caller) && (!is_logged || has_unshared_ids) => {
+                senders.push(Caller::Operator)
+            }
+            _ => {}
+        }
+        senders
+    }
+
     /// Adds `sender`'s uses of their IDs to `wanted`.
-    pub fn find(
+    fn find(
         &mut self,
         sender: Caller,
         doubt: Doubt,
         mut wanted: Vec<&mut Asked>,
     ) -> Result<(), Damage> {
+        if wanted.is_empty() {
+            return Ok(());
+        }
         let forgotten = match self.find_in_use(sender, &mut wanted) {
-            Ok(Some(forgotten)) => forgotten,
-            Ok(None) => return Ok(()),
+            Ok(Some(forgotten)) if !matches!(doubt, Doubt::None) => forgotten,
+            Ok(_) => return Ok(()),
             Err(damage) if self.may_wait => return Err(damage),
             // One entry that cannot be read must not leave the other transfers in doubt.
             Err(_) if wanted.len() > 1 => {
@@ -141,6 +220,15 @@ impl Search<'_> {
             self.find_forgotten_owners(sender, &mut wanted, times)?;
         }
         let remains = |it: &Asked| doubt.remains(it, &forgotten) || forgotten.may_be_hidden(it);
+        // No use by one sender rules out another's post or void.
+        let is_others = |it: &Asked| sender != self.caller && it.transfer.kind.closes().is_some();
+        let remains = |it: &Asked| {
+            if is_others(it) {
+                !it.was_paid()
+            } else {
+                remains(it)
+            }
+        };
         let old_date = |date: Option<Timestamp>| date.filter(|&it| it <= forgotten.until);
 
         let after_date = |it: &Asked| {
@@ -148,7 +236,7 @@ impl Search<'_> {
             // An attempt that was too old may itself repeat a payment, under an earlier date.
             let too_old = it.uses.iter().filter(|it| it.outcome == Outcome::TooOld);
             let earlier = too_old
-                .filter_map(|earlier| earlier.transfer.created_at.filter(|_| it.is_duplicate));
+                .filter_map(|earlier| earlier.transfer.created_at.filter(|_| it.is_duplicate()));
             let date = old_date(id.date().into_iter().chain(created_at).chain(earlier).min())?;
             let may_be_forgotten = id.date().is_some() || forgotten.random.is_some();
             (may_be_forgotten && remains(it)).then(|| before(date, MAX_DATE_LEAD)..=forgotten.until)
@@ -168,7 +256,8 @@ impl Search<'_> {
         let Some(times) = forgotten.random.clone() else {
             return Ok(());
         };
-        wanted.retain(|it| remains(it));
+        // A hold closes only once, so no search of all history is made for another sender's post or void.
+        wanted.retain(|it| remains(it) && !is_others(it));
         let has_date = |it: &&mut Asked| it.transfer.id.date().is_some();
         let (mut dated, mut random): (Vec<_>, Vec<_>) = wanted.into_iter().partition(has_date);
         if let Some(until) = forgotten.unchecked_until {
@@ -195,8 +284,18 @@ impl Search<'_> {
             Err(_) => return Ok(()),
         };
         let logged = BTreeSet::from_iter(entries.iter().filter_map(transfer_of).map(|it| it.id));
+        // That check leaves out posts and voids. None has been accepted while its hold is open.
+        let may_have_closed = |it: &Transfer| {
+            it.kind.closes().is_some()
+                && self
+                    .state_machine
+                    .with_ledger(|ledger| ledger.deadline_for(it))
+                    .1
+                    .is_none()
+        };
         dated.retain(|it| {
             forgotten.has_unchecked_early_ids
+                || may_have_closed(&it.transfer)
                 || !it.uses.is_empty()
                 || logged.contains(&it.transfer.id)
                 || it.transfer.id.date() <= Some(horizon.time)
@@ -239,13 +338,13 @@ impl Search<'_> {
         wanted: &mut [&mut Asked],
         times: RangeInclusive<Timestamp>,
     ) -> Result<(), Damage> {
-        let mut orphans = super::reborrowed(wanted);
+        let mut orphans = Vec::from_iter(wanted.iter_mut().map(|it| &mut **it));
         let mut end = *times.end();
         let mut step = 2 * FIRST_STEP;
         loop {
             orphans.retain(|it| {
                 let mut uses = it.uses.iter();
-                it.is_duplicate
+                it.is_duplicate()
                     && it.transfer.named_by_date
                     && uses.all(|it| it.outcome == Outcome::DuplicateId)
             });
@@ -394,7 +493,8 @@ impl Search<'_> {
         })
     }
 
-    /// Gives each transfer the `entries` that have its ID. Of another sender's, only the same leg counts.
+    /// Gives each transfer the `entries` that have its ID, which were found among those of `sender`. Another
+    /// sender's entry counts only if it has the same owner.
     fn add(
         &self,
         position: Position,
@@ -404,20 +504,59 @@ impl Search<'_> {
         counts: impl Fn(&Asked, &Entry) -> bool,
     ) -> Result<(), Damage> {
         let mut by_id = BTreeMap::<TransferId, Vec<Entry>>::new();
-        for entry in entries {
+        for mut entry in entries {
+            self.restore_attachment(position, &mut entry)?;
             if let Some(transfer) = transfer_of(&entry) {
                 by_id.entry(transfer.id).or_default().push(entry);
             }
         }
         for asked in wanted {
             for entry in by_id.get_mut(&asked.transfer.id).into_iter().flatten() {
-                if !counts(asked, entry) || sender != self.caller && !is_same_leg(asked, entry) {
+                let has_same_owner = self.has_same_owner(sender, asked, entry);
+                if !counts(asked, entry) || sender != self.caller && !has_same_owner {
                     continue;
                 }
                 if entry.annex.omitted() > 0 && asked.resembles(entry) {
                     self.state_machine.attach(position, vec![entry])?;
                 }
-                asked.add(entry);
+                asked.add(entry, has_same_owner);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether an entry among the IDs of `sender` has used the ID for the owner of the transfer's.
+    fn has_same_owner(&self, sender: Caller, asked: &Asked, entry: &Entry) -> bool {
+        if asked.owner == IdOwner::Sender(sender) {
+            return true;
+        }
+        // Another sender's post or void matters only if it is the same, since its ID is often the hold's. A
+        // logged one has a refusal of its own, which only a payment overrides.
+        if asked.transfer.kind.closes().is_some() {
+            let is_payment = entry.result.is_some_and(|it| it.1 == Outcome::Accepted)
+                && transfer_of(entry).is_some_and(|it| asked.has_name_of(&it));
+            return asked.resembles(entry) && (asked.outcome.is_none() || is_payment);
+        }
+        // The only bank whose IDs are searched is the debited one. The operator's use took no key of that bank's
+        // if it had no TLS, or if the account was not open.
+        sender != Caller::Operator
+            || transfer_of(entry).is_some_and(|it| {
+                let is_unshared = entry.position <= self.state_machine.last_unshared();
+                let owner = self.state_machine.sent_for(entry).filter(|_| is_unshared);
+                let is_own_account = it.debit == asked.transfer.debit && it.kind.closes().is_none();
+                is_own_account || owner.map(IdOwner::Sender) == Some(asked.owner)
+            })
+    }
+
+    /// A bank is not shown the attachment of another sender's refused transfer, but its repeat must be compared with it.
+    fn restore_attachment(&self, position: Position, entry: &mut Entry) -> Result<(), Damage> {
+        let is_hidden = self.caller != Caller::Operator
+            && entry.sender() != Some(self.caller)
+            && entry.result.is_some_and(|it| it.1 != Outcome::Accepted);
+        if is_hidden {
+            let wanted = vec![entry.position];
+            for whole in self.state_machine.entries_in_order(position, wanted)? {
+                entry.annex = whole.annex;
             }
         }
         Ok(())
@@ -427,7 +566,7 @@ impl Search<'_> {
 /// Whether an entry from the archive says anything about a transfer with its ID. A duplicate was refused for an
 /// entry in the ID window, whatever its date.
 fn bears_on(asked: &Asked, entry: &Entry) -> bool {
-    asked.is_duplicate || !asked.is_namesake(entry) || asked.resembles(entry)
+    asked.is_duplicate() || !asked.is_namesake(entry) || asked.resembles(entry)
 }
 
 /// The IDs of `wanted`, each once.
@@ -440,10 +579,6 @@ fn ids_of(wanted: &[&mut Asked]) -> Vec<TransferId> {
 
 fn transfer_of(entry: &Entry) -> Option<Transfer> {
     entry.result?.0.as_transfer().copied()
-}
-
-fn is_same_leg(asked: &Asked, entry: &Entry) -> bool {
-    transfer_of(entry).is_some_and(|it| it.debit == asked.transfer.debit)
 }
 
 fn before(time: Timestamp, lead: Duration) -> Timestamp {

@@ -3,8 +3,8 @@
 //! Whoever is told that its ID is used or too old must be able to find the entry that used it, at any
 //! age. Otherwise it would pay again under a new ID.
 //!
-//! A shared ID is the debited bank's. So the operator's look-up is also that of each bank for which
-//! it has [repeated](StateMachine::repeats) the ID, over the same history.
+//! A shared ID is the debited bank's, and a look-up has no debit account. So the operator must name the bank
+//! of an ID that it has [repeated](StateMachine::repeated_ids).
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
@@ -15,14 +15,14 @@ use mendlog_store::Damage;
 
 use super::{entries_at, epochs_during, is_duplicate, owners, owners_of, searched_times};
 use crate::index::{AnyBankKey, Key};
-use crate::{Entry, StateMachine};
+use crate::{Entry, Found, StateMachine};
 
 /// Some epochs, and whether the IDs that are kept for good from before them count too.
 type Scope = (Range<u32>, bool);
 
 impl StateMachine {
     /// The bank that shares an entry's ID, if the operator sent it for one.
-    pub(super) fn sent_for(&self, entry: &Entry) -> Option<Caller> {
+    pub(in crate::state_machine) fn sent_for(&self, entry: &Entry) -> Option<Caller> {
         let transfer = transfer_of(entry)
             .filter(|it| entry.sender() == Some(Caller::Operator) && it.kind.closes().is_none())?;
         let (_, bank) = self.with_ledger(|it| it.sharing_bank(transfer.debit));
@@ -33,57 +33,34 @@ impl StateMachine {
         self.with_ledger(Ledger::shares_ids).1
     }
 
-    /// If the operator is looking up its own IDs, the banks for which it has [repeated](Key::repeat) them.
-    pub(super) fn repeats(
+    /// Finds those of `ids` that have a [repeat key](Key::repeat). It reads no entry, and so needs no archive.
+    pub(crate) fn repeated_ids(
         &self,
-        position: Position,
-        (caller, owner): (Caller, Caller),
+        caller: Caller,
         ids: &[TransferId],
-    ) -> Result<Vec<(Caller, TransferId)>, Damage> {
-        if caller != Caller::Operator || owner != Caller::Operator || !self.shares_ids() {
-            return Ok(Vec::new());
-        }
-        let keys = Vec::from_iter(ids.iter().copied().map(AnyBankKey::repeats));
-        let found = self.read(position, |reader| {
-            let mut found =
-                reader.look_up_any_bank(reader.catalog.horizon_epochs..u32::MAX, &keys)?;
-            found.extend(reader.look_up_kept_any_bank(&keys)?);
-            Ok(found)
-        })?;
-        let mut repeats = Vec::new();
-        for entry in self.entries_in_order(position, found)? {
-            if let (Some(bank), Some(transfer)) = (self.sent_for(&entry), transfer_of(&entry))
-                && !self.ran_before_raise(position, bank, transfer)?
-            {
-                repeats.push((bank, transfer.id));
+    ) -> Result<(Position, Found), Damage> {
+        let position = self.position();
+        let has_any = |ids: &[TransferId]| {
+            let keys = Vec::from_iter(ids.iter().copied().map(AnyBankKey::repeats));
+            self.read(position, |reader| {
+                let window = reader.catalog.horizon_epochs..u32::MAX;
+                Ok(!reader.look_up_any_bank(window, &keys)?.is_empty()
+                    || !reader.look_up_kept_any_bank(&keys)?.is_empty())
+            })
+        };
+        let mut repeated = Vec::new();
+        if caller == Caller::Operator && self.shares_ids() && has_any(ids)? {
+            for &id in ids {
+                repeated.extend(has_any(&[id])?.then_some(id));
             }
         }
-        Ok(repeats)
+        Ok((position, Found::RepeatedIds(repeated)))
     }
 
-    /// Whether `transfer` itself still owns the operator's ID, from before the raise to level 5. What
-    /// `bank` sent under that ID was then another payment, and its outcome must not replace this one's.
-    fn ran_before_raise(
-        &self,
-        position: Position,
-        bank: Caller,
-        transfer: Transfer,
-    ) -> Result<bool, Damage> {
-        let horizon = self.read(position, |it| Ok(it.catalog.horizon_epochs))?;
-        let in_use = (horizon..u32::MAX, true);
-        let early = self.sent_before_raise(position, bank, in_use, &[transfer.id])?;
-        let entries = self.entries_in_order(position, early)?;
-        let mut decided = entries
-            .iter()
-            .filter(|it| is_decided(it))
-            .filter_map(transfer_of);
-        let with_its_date = |it| Transfer {
-            created_at: transfer.created_at,
-            named_by_date: transfer.named_by_date,
-            id_checked: transfer.id_checked,
-            ..it
-        };
-        Ok(decided.any(|it| with_its_date(it) == transfer))
+    /// The last position at which the operator may have used an ID for a bank without taking that bank's key.
+    pub(in crate::state_machine) fn last_unshared(&self) -> Position {
+        let (_, raise) = self.with_ledger(|it| it.carried_ids().map(|carried| *carried.end()));
+        raise.unwrap_or_default().max(self.unshared_through())
     }
 
     /// The entries among `owners` that lost their IDs to the other sender.
@@ -205,36 +182,6 @@ impl StateMachine {
         self.shown_to_payer(position, bank, shown)
     }
 
-    /// The entries from before the ID window that decided `bank`'s use of `id`, or the operator's, up to `until`.
-    pub(super) fn forgotten_uses(
-        &self,
-        position: Position,
-        bank: Caller,
-        id: TransferId,
-        until: Timestamp,
-    ) -> Result<Vec<Position>, Damage> {
-        let mut found = Vec::new();
-        for epoch in self.epochs_that_forgot(position, bank, id, until)? {
-            found.extend(
-                self.read(position, |it| {
-                    owners(it, epoch..epoch + 1, false, bank, &[id])
-                })?[0],
-            );
-            found.extend(self.sent_before_raise(
-                position,
-                bank,
-                (epoch..epoch + 1, false),
-                &[id],
-            )?);
-        }
-        let entries = self.entries_in_order(position, found)?;
-        Ok(entries
-            .into_iter()
-            .filter(is_decided)
-            .map(|it| it.position)
-            .collect())
-    }
-
     /// The epochs before the ID window that may have a forgotten use of `id` for `bank`, up to `until`.
     fn epochs_that_forgot(
         &self,
@@ -269,8 +216,8 @@ impl StateMachine {
         })
     }
 
-    /// Redacts entries that `bank` sent, or that the operator sent for it. A bank that repeats one needs
-    /// its attachment to compare, and the outcome that it would have been told itself.
+    /// Redacts entries that `bank` sent, or that the operator sent for it. A bank that repeats one needs the
+    /// outcome that it would have been told itself. What the two-person rule did is the operator's business.
     pub(super) fn shown_to_payer(
         &self,
         position: Position,
@@ -278,9 +225,7 @@ impl StateMachine {
         mut entries: Vec<Entry>,
     ) -> Result<Vec<Entry>, Damage> {
         for entry in &mut entries {
-            let Entry {
-                mut result, annex, ..
-            } = entry.clone();
+            let mut result = entry.result;
             if let Some((operation, outcome)) = &mut result
                 && outcome.tells_standing()
                 && entry.sender() != Some(bank)
@@ -295,13 +240,16 @@ impl StateMachine {
                 }
             }
             entry.redact_for(bank);
-            entry.result = result;
-            entry.annex = annex;
+            let is_private = |it| matches!(it, Outcome::NeedsApproval | Outcome::ProposalNotOpen);
+            if !result.is_some_and(|it| is_private(it.1)) {
+                entry.result = result;
+            }
         }
         Ok(entries)
     }
 
-    fn entries_in_order(
+    /// The unredacted entries at some positions.
+    pub(in crate::state_machine) fn entries_in_order(
         &self,
         position: Position,
         mut wanted: Vec<Position>,
@@ -319,7 +267,6 @@ impl StateMachine {
 pub(super) fn forgotten_times(
     ledger: &Ledger,
     (caller, sender): (Caller, Option<Caller>),
-    repeats: &[(Caller, TransferId)],
 ) -> Option<RangeInclusive<Timestamp>> {
     // A bank is not told when one other bank was active.
     let Some(sender) =
@@ -328,7 +275,6 @@ pub(super) fn forgotten_times(
         return ledger.forgotten_random_ids(None);
     };
     let mut senders = vec![sender];
-    senders.extend(repeats.iter().map(|&(bank, _)| bank));
     senders.extend(ledger.shares_ids().then_some(Caller::Operator));
     ledger.forgotten_random_ids(Some(&senders))
 }
