@@ -11,6 +11,7 @@ The operator repeated the bank's transfer, and was told of a conflict with its o
 
 **Fix.** The search goes on if every use that it has found is the operator's, from the history in which it may not have shared IDs.
 
-**Cost, and what is left.** On an upgraded ledger, the operator's conflict with one of its old transfers may now need the archive. The reverse case is as it was: a bank that has used an ID itself is not told of the operator's forgotten, unshared use.
+**Cost, and what is left.** On an upgraded ledger, the operator's conflict with one of its old transfers may now need the archive. The reverse case was fixed later: a bank's repeat also searches the operator's IDs that are in use, so the bank's own use no longer hides the operator's unshared payment (`a_banks_own_use_of_an_id_does_not_hide_the_operators_unshared_payment`).
+If a level below 4 forgot that payment and the repeat has no date, only a check finds it, since a write would have to search the whole archive for each conflict.
 
 **Test.** `the_operators_unshared_use_of_an_id_does_not_hide_the_banks_forgotten_payment` asks before sending, and after. Only the first failed without the fix. Both seeds ask after, and fail if the fix alone is switched off.

@@ -13,3 +13,19 @@
 **Test.** `a_refused_line_is_not_paid_under_a_rewritten_reference_after_a_restore`
 
 **Cost.** On a restored ledger, one more look-up for each 2,000 lines of a new name.
+
+# U33 (0.6.0): the operator's open hold is not found under its bank after the window
+
+**Status:** fixed
+
+**Found by** an independent test on real processes, by a model.
+
+**How it showed.** `post ID --sender 1` failed for a loaded hold of bank 1, once the hold had left the ID window.
+
+**Cause.** The look-up asked the ledger only for the bank's own open holds, and a loaded hold is the operator's.
+
+**Fix.** It also takes the operator's open hold, if that debits one of the bank's accounts.
+
+**Test.** `the_operators_open_hold_is_found_under_its_bank_at_any_age`.
+
+**Cost, and what is left.** One more probe of the table of holds for each ID.

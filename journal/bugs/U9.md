@@ -13,3 +13,19 @@
 **Test.** `test_a_restore_of_half_a_page_stops_the_gateway`
 
 **Cost.** A second flush for each page. A gateway also stops if the entries that were given up are only those of its page that it had not reached.
+
+# U9 (0.6.0): the operator's look-up adds another bank's entry to its own
+
+**Status:** fixed
+
+**Found by** an independent test on real processes, by a model. It is [S414](S414.md).
+
+**How it showed.** The operator repeated its own payment once the date was too old. Its look-up with no sender then also gave a bank's refused transfer with that ID.
+
+**Cause.** The repeat left a repeat key, and an ID with one was searched among all senders.
+
+**Fix.** That of [U8](U8.md).
+
+**Test.** `the_operators_look_up_follows_no_repeat_to_a_banks_entry`.
+
+**Cost, and what is left.** None beyond that of U8.
