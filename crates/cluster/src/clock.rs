@@ -74,9 +74,9 @@ pub struct Clocks {
     /// When the wall clock last jumped relative to the monotonic clock, which may mean that the
     /// machine was suspended. Replies to pings sent before this time are ignored.
     steady_since: Instant,
-    /// The sum of the wall clock's jumps that no other clocks have confirmed, in nanoseconds. It is
-    /// negative if the clock has been set back, so that correcting it is not taken for a step.
-    stepped: i128,
+    /// How far the wall clock has jumped forward without other clocks confirming it. A jump back
+    /// undoes that, but earns no credit: it may have been a correction, and would then hide a later step.
+    stepped: Duration,
     /// The best lower bound that the clocks have given. It stays true, whichever clocks go wrong or
     /// fall silent afterwards.
     proven: Option<Timestamp>,
@@ -127,7 +127,7 @@ impl Clocks {
         Self {
             own,
             steady_since: own.instant,
-            stepped: before_step.map_or(0, |it| (own.wall - it.wall).as_nanos() as i128),
+            stepped: before_step.map_or(Duration::ZERO, |it| own.wall - it.wall),
             proven: None,
             memory: recalled.memory.filter(|_| !recalled.is_alone),
             accepted: recalled.noted,
@@ -142,7 +142,8 @@ impl Clocks {
         if now.wall - expected > CLOCK_JUMP_THRESHOLD || expected - now.wall > CLOCK_JUMP_THRESHOLD
         {
             self.steady_since = now.instant;
-            self.stepped += i128::from(now.wall.0) - i128::from(expected.0);
+            self.stepped =
+                (self.stepped + (now.wall - expected)).saturating_sub(expected - now.wall);
             self.peers
                 .iter_mut()
                 .for_each(|peer| peer.at_most.fill(None));
@@ -159,7 +160,7 @@ impl Clocks {
             .filter(|clock| self.own.wall - clock.earliest <= MAX_CLOCK_STEP);
         // A cluster of one or two tolerates no wrong clock, but a clock cannot confirm itself.
         if confirming.count() >= wrong.max(1) || self.confirms_step(self.accepted) {
-            self.stepped = self.stepped.min(0);
+            self.stepped = Duration::ZERO;
         }
         if self.doubted_step().is_some() {
             // A peer at which the operator has accepted the step replies.
@@ -235,8 +236,7 @@ impl Clocks {
 
     /// How far the own clock has stepped forward, if that is too far to believe unconfirmed.
     fn doubted_step(&self) -> Option<Duration> {
-        let step = Duration::from_nanos(self.stepped.try_into().ok()?);
-        (step > MAX_CLOCK_STEP).then_some(step)
+        Some(self.stepped).filter(|&step| step > MAX_CLOCK_STEP)
     }
 
     /// Whether an accepted time confirms a doubted step. It must be nearer to the time after it.

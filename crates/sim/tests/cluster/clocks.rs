@@ -467,6 +467,34 @@ fn clocks_that_step_forward_together_do_not_move_the_logs_time() {
     }
 }
 
+/// Bug U34.
+#[test]
+fn a_clock_that_was_once_set_back_does_not_hide_a_later_step_forward() {
+    let mut cluster = six();
+    cluster.jump_clock([E, F], 3600).reboot([E, F]);
+    cluster.run_for(seconds(1)).jump_clock([E, F], -3600);
+    cluster.run_for(seconds(5)).commit(hold(1, 2, 100, 300));
+
+    cluster.jump_clock(ALL, 600).run_for(seconds(8));
+
+    assert_eq!(cluster.status(B).open_holds, 1, "the hold expired early");
+    assert!(cluster.status(F).warnings[0].contains("jumped forward by 600 s"));
+}
+
+/// To the machines, this looks just like an outage of 23 hours.
+#[test]
+#[should_panic(expected = "the hold expired early")]
+fn known_bug_k32_clocks_that_are_all_fast_after_a_reboot_expire_no_hold() {
+    let mut cluster = six();
+    cluster.commit(hold(1, 2, 100, 12 * 3600));
+    cluster
+        .run_for(seconds(6))
+        .jump_clock(ALL, 23 * 3600)
+        .reboot(ALL);
+    cluster.run_for(seconds(8));
+    assert_eq!(cluster.status(B).open_holds, 1, "the hold expired early");
+}
+
 #[test]
 fn three_clocks_that_are_wrong_from_the_start_put_the_time_in_doubt() {
     let mut cluster = six();
