@@ -5,28 +5,19 @@ use crate::output;
 /// The characters with which a spreadsheet's formula can start.
 const FORMULA_STARTS: [char; 4] = ['=', '+', '-', '@'];
 
-/// Prefixes text that starts like a formula with an apostrophe. So is text that starts with an
-/// apostrophe, so that the prefix can be removed again.
-pub fn no_formula(text: &str) -> String {
-    let text = output::printable(text);
-    let start = text.trim_start();
-    let needs_prefix = start.starts_with(FORMULA_STARTS) || start.starts_with('\'');
-    one_cell(if needs_prefix { "'" } else { "" }, &text)
-}
-
-/// Prefixes any text with an apostrophe, so that it is not taken for a number or a date either.
+/// Prefixes any text with an apostrophe, so that it is not taken for a formula, a number or a date.
 pub fn always_text(text: &str) -> String {
     match text {
         "" => String::new(),
-        _ if text.bytes().all(|it| matches!(it, b' '..=b'~')) => one_cell("'", text),
-        _ => one_cell("'", &output::printable(text)),
+        _ if text.bytes().all(|it| matches!(it, b' '..=b'~')) => one_cell(text),
+        _ => one_cell(&output::printable(text)),
     }
 }
 
 /// In many locales a spreadsheet starts a new cell at each semicolon, so one that comes before a
 /// formula is escaped.
-fn one_cell(prefix: &str, text: &str) -> String {
-    let mut escaped = String::from(prefix);
+fn one_cell(text: &str) -> String {
+    let mut escaped = String::from("'");
     let mut cells = text.split(';');
     escaped.extend(cells.next());
     for cell in cells {

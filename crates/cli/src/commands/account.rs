@@ -1,9 +1,12 @@
 //! `mendlog account`: opens accounts, shows their balances, and freezes, closes and changes them.
 
-use mendlog_client::{Account, AccountId, Change, Control, MAX_LIST_ITEMS, Outcome};
+use std::collections::BTreeMap;
+
+use mendlog_client::{Account, AccountId, Change, Control, MAX_ITEMS, MAX_LIST_ITEMS, Outcome};
 use serde::Serialize;
 
 use super::controls::Controlling;
+use super::spelling;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::once::{Item, WriteResult};
@@ -24,9 +27,20 @@ enum Action {
     Create(Create),
     Show(Show),
     List(List),
-    Freeze(Freeze),
-    /// Let money leave and enter accounts again; only the operator may
-    Unfreeze(Accounts),
+    /// Stop money from leaving or entering accounts; only the operator may
+    #[command(after_help = "\
+With neither --debits nor --credits, both are frozen. With one, the other stays as
+it is. Holds on a frozen side cannot be posted, but can be voided, and expire.
+
+Examples:
+  mendlog account freeze 12
+  mendlog account freeze 12 13 --debits")]
+    Freeze(Sides),
+    /// Let money leave or enter accounts again; only the operator may
+    #[command(
+        after_help = "With neither --debits nor --credits, both are unfrozen. With one, the other stays as it is."
+    )]
+    Unfreeze(Sides),
     /// Close empty accounts for good; only the operator may
     Close(Accounts),
     SetLimit(SetLimit),
@@ -41,20 +55,13 @@ struct Accounts {
     controlling: Controlling,
 }
 
-/// Stop money from leaving or entering accounts; only the operator may
+/// The sides of some accounts that are to be frozen or unfrozen.
 #[derive(clap::Args)]
-#[command(after_help = "\
-With neither --debits nor --credits, both are frozen. With one, the other side is
-unfrozen. Holds on a frozen side cannot be posted, but can be voided, and expire.
-
-Examples:
-  mendlog account freeze 12
-  mendlog account freeze 12 13 --debits")]
-struct Freeze {
-    /// Stop money from leaving
+struct Sides {
+    /// Only money that leaves
     #[arg(long)]
     debits: bool,
-    /// Stop money from entering
+    /// Only money that enters
     #[arg(long)]
     credits: bool,
     #[command(flatten)]
@@ -168,26 +175,8 @@ pub async fn run(args: Args) -> Result {
         Action::Create(args) => create(args).await,
         Action::Show(args) => show(args).await,
         Action::List(args) => list(args).await,
-        Action::Freeze(args) => {
-            let debits = args.debits || !args.credits;
-            let credits = args.credits || !args.debits;
-            args.accounts
-                .apply(|account| Control::FreezeAccount {
-                    account,
-                    debits,
-                    credits,
-                })
-                .await
-        }
-        Action::Unfreeze(accounts) => {
-            accounts
-                .apply(|account| Control::FreezeAccount {
-                    account,
-                    debits: false,
-                    credits: false,
-                })
-                .await
-        }
+        Action::Freeze(sides) => sides.set_frozen(true).await,
+        Action::Unfreeze(sides) => sides.set_frozen(false).await,
         Action::Close(accounts) => {
             accounts
                 .apply(|account| Control::CloseAccount { account })
@@ -204,6 +193,30 @@ pub async fn run(args: Args) -> Result {
                 })
                 .await
         }
+    }
+}
+
+impl Sides {
+    /// A control sets both sides, so one that is not named is first read from the ledger.
+    async fn set_frozen(self, is_frozen: bool) -> Result {
+        let mut states = BTreeMap::new();
+        if self.debits != self.credits {
+            let client = self.accounts.controlling.cluster.client()?;
+            for ids in self.accounts.ids.chunks(MAX_ITEMS) {
+                let found = client.accounts(ids).await?;
+                states.extend(found.into_iter().map(|it| (it.account.id, it)));
+            }
+        }
+        let control = |account| {
+            let state = states.get(&account);
+            let kept = |is_named: bool| state.filter(|_| !is_named);
+            Control::FreezeAccount {
+                account,
+                debits: kept(self.debits).map_or(is_frozen, |it| it.debits_frozen),
+                credits: kept(self.credits).map_or(is_frozen, |it| it.credits_frozen),
+            }
+        };
+        self.accounts.apply(control).await
     }
 }
 
@@ -289,6 +302,7 @@ async fn show(args: Show) -> Result {
 
 async fn list(args: List) -> Result {
     let client = args.cluster.client()?;
+    spelling::check_read(&client, args.bank).await?;
     let mut remaining = args.limit.unwrap_or(u32::MAX);
     let mut after = args.after;
     while remaining > 0 {

@@ -3,6 +3,7 @@
 use mendlog_client::{Change, Control, Cycle, Outcome};
 
 use super::account::parse_bank;
+use super::spelling;
 use super::{cycle_export, cycle_settle};
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
@@ -75,7 +76,9 @@ pub async fn run(args: Args) -> Result {
         Action::Unsettled(args) => cycle_settle::list(args).await,
         Action::Export(args) => cycle_export::run(args).await,
         Action::Show(args) => {
-            let cycle = args.cluster.client()?.cycle(args.cycle, args.bank).await?;
+            let client = args.cluster.client()?;
+            spelling::check_read(&client, args.bank).await?;
+            let cycle = client.cycle(args.cycle, args.bank).await?;
             args.format.print_one(&cycle, || table(&cycle))
         }
     }

@@ -12,6 +12,7 @@ use mendlog_client::{
 use serde::Serialize;
 
 use super::account::parse_bank;
+use super::spelling;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::{output, spreadsheet};
@@ -71,6 +72,7 @@ type Sums = BTreeMap<(String, Direction), (u64, u128)>;
 /// Runs `mendlog cycle export`.
 pub async fn run(args: Args) -> Result {
     let client = args.cluster.client()?;
+    spelling::check_read(&client, args.bank).await?;
     let cycle = client.cycle(args.cycle, args.bank).await?;
     let bank = match args.bank {
         Some(bank) => bank,
@@ -187,7 +189,7 @@ impl<'a> Row<'a> {
             counterparty: counterparty.0,
             currency: &account.currency,
             amount: transfer.amount,
-            reference: spreadsheet::no_formula(&transfer.reference),
+            reference: spreadsheet::always_text(&transfer.reference),
             hold_id: transfer.kind.hold_id().map(|id| id.to_string()),
             original_id: match transfer.kind {
                 TransferKind::Return { original } => Some(original.id.to_string()),
@@ -229,12 +231,15 @@ mod tests {
     fn another_banks_reference_cannot_start_a_formula_or_reorder_a_line() {
         let exported = |reference: &str| {
             let transfer = Transfer::new(AccountId(1), AccountId(2), 1).with_reference(reference);
-            spreadsheet::no_formula(&transfer.reference)
+            spreadsheet::always_text(&transfer.reference)
         };
-        assert_eq!(exported("a;=1+1"), r"a\u{3b}=1+1");
+        assert_eq!(exported("a;=1+1"), r"'a\u{3b}=1+1");
         assert_eq!(exported("=a;b; \"@c"), r#"'=a;b\u{3b} "@c"#);
-        assert_eq!(exported("a\u{202e}b\u{2028}"), r"a\u{202e}b\u{2028}");
-        assert_eq!(exported("Zoë; 2027-01"), "Zoë; 2027-01");
+        assert_eq!(exported("a\u{202e}b\u{2028}"), r"'a\u{202e}b\u{2028}");
+        assert_eq!(exported("Zoë; 2027-01"), "'Zoë; 2027-01");
+        for retyped in ["000417", "1E5", "1/2", "Jan 5", "TRUE"] {
+            assert_eq!(exported(retyped), format!("'{retyped}"));
+        }
     }
 
     #[test]

@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use super::account::parse_bank;
 use super::controls::{Controlling, describe};
+use super::spelling;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
@@ -75,7 +76,9 @@ struct Applied {
 
 /// Runs `mendlog cycle unsettled`.
 pub async fn list(args: Unsettled) -> Result {
-    let positions = args.cluster.client()?.positions(args.bank).await?;
+    let client = args.cluster.client()?;
+    spelling::check_read(&client, args.bank).await?;
+    let positions = client.positions(args.bank).await?;
     let debts = debts(&positions);
     if debts.is_empty() {
         eprintln!("nothing is unsettled");

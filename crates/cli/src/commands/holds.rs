@@ -3,6 +3,7 @@
 use mendlog_client::{Hold, MAX_LIST_ITEMS};
 
 use super::account::parse_bank;
+use super::spelling;
 use crate::connect::Cluster;
 use crate::error::Result;
 use crate::output::{self, Format};
@@ -35,6 +36,7 @@ pub struct Args {
 /// Runs `mendlog holds`.
 pub async fn run(args: Args) -> Result {
     let client = args.cluster.client()?;
+    spelling::check_read(&client, args.bank).await?;
     let mut remaining = args.limit.unwrap_or(u32::MAX);
     let mut after = None;
     while remaining > 0 {

@@ -2,6 +2,7 @@
 
 use mendlog_client::{Account, Entry, Feed, Operation, Outcome, Transfer};
 
+use super::spelling;
 use crate::connect::Cluster;
 use crate::error::{Error, Result};
 use crate::output::{self, Format};
@@ -69,9 +70,10 @@ fn resume_flags(feed: &Feed) -> String {
 
 /// Runs `mendlog log`.
 pub async fn run(args: Args) -> Result {
-    let mut feed = args
-        .cluster
-        .client()?
+    let client = args.cluster.client()?;
+    // A follower may wait for a new bank's first account.
+    spelling::check_read(&client, args.bank.filter(|_| !args.follow)).await?;
+    let mut feed = client
         .read_log(args.after)
         .during(args.period.period())
         .in_incarnation(args.incarnation);

@@ -1,6 +1,6 @@
-//! Keeps the commands that name a bank from confirming a mistyped one.
+//! Keeps the commands that name a bank from confirming a mistyped one, or showing it as empty.
 
-use mendlog_client::BankStatus;
+use mendlog_client::{BankStatus, Client};
 
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
@@ -44,4 +44,20 @@ impl Spelling {
         }
         Ok(())
     }
+}
+
+/// Fails if a command that reads has been given a bank with no account. Its empty answer would otherwise
+/// pass for that of the bank that was meant.
+pub async fn check_read(client: &Client, bank: Option<u32>) -> Result {
+    let Some(bank) = bank else {
+        return Ok(());
+    };
+    // A bank that asks about another is shown nothing, and the ledger refuses its read.
+    let shown = client.positions(Some(bank)).await?.banks;
+    if shown.iter().any(|it| it.positions.is_empty()) {
+        return Err(Error::new(format!("bank {bank} has no account"))
+            .help("`mendlog bank show` lists the banks")
+            .exit(Exit::NotFound));
+    }
+    Ok(())
 }

@@ -67,3 +67,41 @@ async fn a_statement_of_a_past_range_shows_the_balance_then() {
     let ahead = run_as(&cluster, "operator", "statement 2 --until 2200-01-01");
     ahead.assert_fails(2, "that time has not come yet");
 }
+
+#[tokio::test]
+async fn a_read_for_a_bank_with_no_account_does_not_pass_for_an_empty_one() {
+    let cluster = Cluster::secure(1).await;
+    let run = |line: &str| run_as(&cluster, "operator", line);
+    run("cycle close 1").assert_ok();
+    for read in [
+        "cycle unsettled",
+        "cycle show",
+        "cycle export",
+        "holds",
+        "account list",
+        "log",
+    ] {
+        run(&format!("{read} --bank 1")).assert_ok();
+        run(&format!("{read} --bank 77")).assert_fails(4, "bank 77 has no account");
+    }
+}
+
+#[tokio::test]
+async fn freezing_or_unfreezing_one_side_leaves_the_other_as_it_is() {
+    let cluster = Cluster::secure(1).await;
+    let run = |line: &str| run_as(&cluster, "operator", line).assert_ok();
+    for (change, frozen) in [
+        ("freeze --debits", [true, false]),
+        ("freeze --credits", [true, true]),
+        ("unfreeze --debits", [false, true]),
+        ("freeze --debits", [true, true]),
+        ("unfreeze --credits", [true, false]),
+        ("unfreeze", [false, false]),
+        ("freeze", [true, true]),
+    ] {
+        run(&format!("account {change} 1"));
+        let shown: Value = serde_json::from_str(&run("account show 1 --json")).unwrap();
+        let sides = ["debits_frozen", "credits_frozen"].map(|it| shown[it].as_bool().unwrap());
+        assert_eq!(sides, frozen, "{change}");
+    }
+}
