@@ -1,5 +1,5 @@
-//! The directories, archives and receipts that the binary of 0.5.0 wrote at each level, in
-//! `testing/golden/0.5.0/`, open whole.
+//! The directories, archives and receipts that the binaries of 0.5.0 and 0.6.0 wrote, in
+//! `testing/golden/`, open whole.
 
 use std::fs;
 use std::process::Command;
@@ -11,23 +11,36 @@ use crate::cluster::{Cluster, Ran, eventually};
 use crate::mistakes::contents;
 
 /// Each golden cluster's name, and the level that it reached.
-const LEDGERS: [(&str, u8); 6] = [
+const LEDGERS: [(&str, u8); 9] = [
     ("level-1", 1),
     ("level-2", 2),
     ("level-3", 3),
     ("level-4", 4),
     ("level-5", 5),
     ("raised-to-5", 5),
+    ("0.6.0/level-6", 6),
+    ("0.6.0/raised-to-6", 6),
+    ("0.6.0/restored", 6),
 ];
 
+/// Those whose recovery keeps their level. The store of the other has entries that its restore gave up.
+const UNRESTORED_AT_6: [&str; 2] = ["0.6.0/level-6", "0.6.0/raised-to-6"];
+
+const RECOVER: &str = "recover --data 0 1 2 --replica 0,1,2";
 const ARCHIVE: &str = "--archive=file:///proc/self/cwd/store";
 
-/// A stopped cluster, in whose root the golden files with this name have been unpacked.
+/// A stopped cluster, in whose root the golden files with this name have been unpacked. They are
+/// 0.5.0's, unless the name begins with another release.
 pub fn unpack(name: &str, replicas: usize) -> Cluster {
     let mut cluster = Cluster::unformatted(replicas, &["--geometry=tiny"]);
-    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/golden/0.5.0");
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/golden");
+    let release = if name.contains('/') { "" } else { "0.5.0/" };
     let mut tar = Command::new("tar");
-    tar.args(["--no-same-owner", "-xf", &format!("{folder}/{name}.tar.xz")]);
+    tar.args([
+        "--no-same-owner",
+        "-xf",
+        &format!("{folder}/{release}{name}.tar.xz"),
+    ]);
     Ran::of(tar.current_dir(cluster.root())).assert_ok();
     cluster.working_directory = Some(cluster.root().into());
     cluster
@@ -74,21 +87,31 @@ async fn assert_migrates(mut cluster: Cluster, level: u8, line: &str) {
     let warning = format!("from level {level} to level {}", Level::NEWEST);
     assert!(plan["warnings"].to_string().contains(&warning), "{plan}");
     start_late(cluster.add_flags([ARCHIVE.into()]), Cluster::run).await;
+    assert_is_as_released(&cluster, Level::NEWEST.0, false);
+    cluster.run("open").assert_ok();
+    assert_goes_on(cluster, level).await;
+}
 
+/// Asserts that the ledger is at this level, and has the entries and balances that the release showed.
+/// The holds of a ledger that `is_open` are expiring.
+fn assert_is_as_released(cluster: &Cluster, level: u8, is_open: bool) {
     for (file, line) in [("log", "log"), ("accounts", "account show 1 2 3")] {
         let said = fs::read_to_string(cluster.root().join(format!("said/{file}.json")));
-        let then = lines(&said.unwrap());
+        let mut then = lines(&said.unwrap());
+        for account in then.iter_mut().filter(|_| is_open) {
+            account.as_object_mut().unwrap().remove("held");
+        }
         let now = lines(&cluster.run(&format!("{line} --json")).assert_ok());
         for (now, then) in now[..then.len()].iter().zip(&then) {
             assert!(has_all_of(now, then), "{then} has become {now}");
         }
     }
     let status = cluster.run("status").stdout;
-    assert!(
-        status.contains(&format!("level: {}\n", Level::NEWEST)),
-        "{status}"
-    );
-    cluster.run("open").assert_ok();
+    assert!(status.contains(&format!("level: {level}")), "{status}");
+}
+
+/// Asserts that an open ledger, which the release left at `level`, takes a payment and is whole afterwards.
+async fn assert_goes_on(mut cluster: Cluster, level: u8) {
     cluster.run("pay --from 1 --to 2 --amount 1").assert_ok();
     if level >= 2 {
         assert_receipt_is_kept(&cluster);
@@ -126,9 +149,15 @@ fn assert_receipt_is_kept(cluster: &Cluster) {
 
 #[tokio::test]
 async fn recover_migrates_the_directories_of_every_level() {
-    for (name, level) in LEDGERS {
-        let line = "recover --data 0 1 2 --replica 0,1,2";
-        assert_migrates(unpack(name, 3), level, line).await;
+    for (name, level) in LEDGERS
+        .into_iter()
+        .filter(|it| !UNRESTORED_AT_6.contains(&it.0))
+    {
+        let cluster = unpack(name, 3);
+        let plan = cluster.run(&format!("{RECOVER} {ARCHIVE}")).assert_ok();
+        let is_marked = plan.contains("an earlier plan has already given this up");
+        assert_eq!(is_marked, name == "0.6.0/restored", "{plan}");
+        assert_migrates(cluster, level, RECOVER).await;
     }
 }
 
@@ -140,6 +169,24 @@ async fn restore_migrates_the_archive_of_every_level() {
             fs::remove_dir_all(cluster.data(replica)).unwrap();
         }
         assert_migrates(cluster, level, "restore --data 0 1 2").await;
+    }
+}
+
+#[tokio::test]
+async fn a_recovery_that_loses_nothing_leaves_level_6_open_until_it_is_raised() {
+    for name in UNRESTORED_AT_6 {
+        let mut cluster = unpack(name, 3);
+        let plan = carry_out(&cluster, &format!("{RECOVER} {ARCHIVE} --gone 0,1,2"));
+        assert_eq!(plan["leaves_closed"], false);
+        start_late(cluster.add_flags([ARCHIVE.into()]), Cluster::run).await;
+        assert_is_as_released(&cluster, 6, true);
+
+        cluster.run("status --wait 2m").assert_ok();
+        cluster.run("level raise 7 --deadline 2m").assert_ok();
+
+        cluster.assert_converges().await;
+        assert_is_as_released(&cluster, 7, true);
+        assert_goes_on(cluster, 6).await;
     }
 }
 

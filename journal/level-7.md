@@ -1,0 +1,18 @@
+# Moving to level 7
+
+**Which plans raise the level.** In 0.6.0 every plan raised a ledger to the newest level, and so left it closed. That was harmless while there was nothing newer than the level in use.
+With level 7, the first recovery after an upgrade would have closed the ledger and made all 900 banks reconcile, although it lost nothing. It would also have ended the chance to roll back.
+
+| Option | Result |
+|---|---|
+| No plan raises a ledger that this release serves | A lossy restore would be opened at level 6, where a bank can pay twice. The wait applies only to a ledger that is opened at level 7 |
+| Every plan raises it, but a proven one opens it | Level 7's limits could then stop a bank with no warning, and the raise could not be undone |
+| **Only a proven recovery keeps the level, from level 6 on** | Chosen. Below level 6 a plan still raises, as in 0.6.0, since it binds machines and anchors that level 5 does not have |
+
+A recovery is proven if a cold start could have chosen the same log. One limit remains. If a store still has entries that an earlier restore gave up, every later plan lists them, and so is not proven.
+
+**The oldest level that is served stays 5,** so a cluster of 0.5.0 can roll straight to this release. The simulator's older release now offers level 5 or 6, by the seed, and its operator asks for the next level and the newest in turn.
+
+**Sparing the banks after a restore that loses nothing.** Such a restore still leaves the ledger closed, which makes the banks' old transfers wait. So the command prints one `limits set` that marks them all.
+The first idea was to mark every bank that had reconciled with the parent incarnation. That is wrong if the parent was a proven recovery, which no bank reconciles with. So the plan follows the stored plans back to the last one that
+left the ledger closed. If one of them is lost, it stops there, and marks fewer banks.
