@@ -224,7 +224,10 @@ fn is_obsolete(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bo
         }
     };
     let is_previous = || previous.is_some_and(|manifest| lists(manifest, name));
-    !(may_be_listed || checkpoints.is_in_use(name) || is_previous())
+    !(may_be_listed
+        || checkpoints.is_in_use(name)
+        || is_previous()
+        || checkpoints.may_be_unarchived_index(name))
 }
 
 /// Whether a table (an index run, a key table, a snapshot or a manifest) may belong to the checkpoint that

@@ -137,6 +137,9 @@ pub(crate) struct CheckpointSet {
     pub floor: PruneFloor,
     /// Whether this is a restored ledger that runs without an archive. See [`Self::old_runs`].
     pub is_self_contained: bool,
+    /// Whether this is a restored ledger whose stores may lack history that its log marks as archived. They may be
+    /// new ones, so the disk keeps whichever old index runs and key tables it has.
+    pub awaits_stores: bool,
     /// How many epochs the committed log marks as archived, as a primary last reported. The local
     /// log may not reach that entry.
     pub archived_at_primary: u32,
@@ -165,6 +168,7 @@ impl CheckpointSet {
             archived_at_primary: 0,
             floor,
             is_self_contained: false,
+            awaits_stores: false,
             listing: None,
             manifests: None,
             state_machine: None,
@@ -292,7 +296,18 @@ impl CheckpointSet {
 
     /// Whether one of [`Self::old_runs`] has this name.
     fn is_among_old_runs(&self, name: TableName) -> bool {
-        let (epochs, segments) = self.self_contained_history();
+        Self::is_index_of(self.self_contained_history(), name)
+    }
+
+    /// Whether a table is an index of history, of which this disk may have the only copy.
+    fn may_be_unarchived_index(&self, name: TableName) -> bool {
+        self.awaits_stores
+            && self.floor == PruneFloor::default()
+            && Self::is_index_of((self.epochs(), self.history()), name)
+    }
+
+    /// Whether a table is the index run of one of these epochs, or the key table of one of these segments.
+    fn is_index_of((epochs, segments): (&[Epoch], &[SegmentIndex]), name: TableName) -> bool {
         let is_it = |table: Option<Table>| table.is_some_and(|it| it.name == name);
         match name.kind {
             TableKind::Run => epochs.iter().any(|epoch| is_it(epoch.run)),

@@ -182,7 +182,11 @@ impl Apply {
     /// has no archive.
     pub fn note_archive(&mut self, cx: &Context, archiver: &Archiver) {
         let is_restored = cx.founding.is_some_and(|it| it.incarnation != 0);
-        self.applier.checkpoints.is_self_contained = is_restored && !archiver.is_configured();
+        let checkpoints = &mut self.applier.checkpoints;
+        checkpoints.is_self_contained = is_restored && !archiver.is_configured();
+        let marked = checkpoints.manifest().map(|it| it.archive.archived_epochs);
+        checkpoints.awaits_stores =
+            is_restored && marked.is_none_or(|it| archiver.verified_epochs() < it);
     }
 
     /// Closes the state machine while the archiver needs its memory, and reopens it afterwards.
