@@ -61,15 +61,16 @@ impl Cluster {
     }
 
     /// The cluster at other addresses. `certs` is a directory that `mendlog certs` has written for
-    /// it, and without one the same certificates are used.
-    pub fn elsewhere(&self, addresses: &[String], certs: Option<&Path>) -> Self {
-        let file = |name, own: &Option<PathBuf>| certs.map(|it| it.join(name)).or(own.clone());
+    /// it, with a certificate for `holder`. Without one the same certificates are used.
+    pub fn elsewhere(&self, addresses: &[String], certs: Option<&Path>, holder: &str) -> Self {
+        let file =
+            |name: &str, own: &Option<PathBuf>| certs.map(|it| it.join(name)).or(own.clone());
         Self {
             addresses: addresses.into(),
             deadline: self.deadline,
             tls_ca: file("ca.pem", &self.tls_ca),
-            tls_cert: file("operator.pem", &self.tls_cert),
-            tls_key: file("operator.key", &self.tls_key),
+            tls_cert: file(&format!("{holder}.pem"), &self.tls_cert),
+            tls_key: file(&format!("{holder}.key"), &self.tls_key),
         }
     }
 

@@ -245,6 +245,34 @@ async fn the_archive_and_a_drill_agree_with_a_cluster_that_goes_on_paying() {
 }
 
 #[tokio::test]
+async fn a_drill_is_compared_although_the_ledger_denies_the_shared_operator() {
+    let mut site = Site::local(3);
+    site.start(0..3).open_and_pay().await;
+    site.run("certs --dir c/certs --issue operator-alice")
+        .assert_ok();
+    let alice = "--tls-cert c/certs/operator-alice.pem --tls-key c/certs/operator-alice.key";
+    await_ok(&site, &format!("access deny operator {alice}")).await;
+    await_ok(&site, &format!("compare {alice}")).await;
+    site.run("restore --rehearsal --replicas 1 --data drill --yes")
+        .assert_ok();
+    let certs = format!("certs --dir drill-certs --replicas 1 --hosts {}", host());
+    site.run(&certs).assert_ok();
+    let address = format!("{}:{}", host(), ports());
+    let mut command = mendlog();
+    command.current_dir(site.path(""));
+    let flags = "--cluster=c --allow-no-archive --tls-ca=drill-certs/ca.pem --tls-cert=drill-certs/replica-0.pem --tls-key=drill-certs/replica-0.key";
+    let _drill = Drill::start(command, &address, flags);
+
+    await_ok(
+        &site,
+        &format!("compare --drill {address} --drill-certs drill-certs {alice}"),
+    )
+    .await;
+
+    assert!(site.path("drill-certs/operator-drill.pem").exists());
+}
+
+#[tokio::test]
 async fn a_drill_or_an_archive_with_other_payments_differs() {
     let store = tempfile::tempdir().unwrap();
     let url = format!("file://{}", store.path().display());

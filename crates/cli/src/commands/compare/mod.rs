@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use mendlog_client::api::{GetStatusResponse, Role};
 use mendlog_replica::Founding;
 
-use super::status;
+use super::{certs, status};
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::Format;
@@ -21,6 +21,10 @@ pub use archive::ReplayFlags;
 
 /// The pause between attempts to find a replica that is serving.
 const RETRY_PERIOD: Duration = Duration::from_millis(200);
+
+/// The holder and the life of the certificate that is issued for a drill which denies `operator`.
+const DRILL_OPERATOR: &str = "operator-drill";
+const DRILL_CERTIFICATE_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// Check that the archive, or a drill, has the same state as the running cluster
 ///
@@ -37,8 +41,8 @@ pub struct Args {
     /// Compare the running rehearsal at these addresses, instead of the archive
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     drill: Vec<String>,
-    /// The directory with the rehearsal's ca.pem, operator.pem and operator.key [default: the
-    /// certificates for the cluster]
+    /// The directory with the rehearsal's ca.pem, operator.pem and operator.key. If the ledger denies
+    /// `operator`, its ca.key issues a certificate for operator-drill [default: the certificates for the cluster]
     #[arg(long, value_name = "DIR", requires = "drill")]
     drill_certs: Option<PathBuf>,
     #[command(flatten)]
@@ -56,9 +60,36 @@ pub fn run(args: Args) -> Result {
             let agreed = args.replay.compare(&args.cluster).await?;
             return args.format.print_one(&agreed, || agreed.to_string());
         }
-        let drill = (args.cluster).elsewhere(&args.drill, args.drill_certs.as_deref());
+        let drill = connect_to_drill(&args).await?;
         drill::compare(&args.cluster, &drill, args.format).await
     })
+}
+
+/// How to reach the drill. It has the ledger's denials, and the two-person rule ends with a denial of the
+/// shared name `operator`. The drill's CA then issues a certificate with another name.
+async fn connect_to_drill(args: &Args) -> Result<Cluster> {
+    let certs = args.drill_certs.as_deref();
+    let drill = args.cluster.elsewhere(&args.drill, certs, "operator");
+    let Some(certs) = certs.filter(|it| it.join("ca.key").exists()) else {
+        return Ok(drill);
+    };
+    // A refused handshake can also look like a connection that was closed.
+    if drill.replicas()?[0].status().await.is_ok() {
+        return Ok(drill);
+    }
+    let (_, status, _) = witness(&args.cluster).await?;
+    let wanted = certs::Wanted {
+        holder: DRILL_OPERATOR.parse().expect("it is a holder's name"),
+        hosts: Vec::new(),
+        renews: true,
+    };
+    let issued = certs::complete(certs, &status.cluster, &[wanted], DRILL_CERTIFICATE_LIFE);
+    issued.map_err(|it| {
+        it.during("the drill has not answered `operator`, and no other certificate could be issued")
+    })?;
+    Ok(args
+        .cluster
+        .elsewhere(&args.drill, Some(certs), DRILL_OPERATOR))
 }
 
 /// A replica that is in a view: its place among the addresses, its status and its founding. A backup
