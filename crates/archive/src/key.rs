@@ -9,6 +9,7 @@
 //! incarnations/L-I-superseded                  a restore has replaced it
 //! incarnations/L-I-plan                        the plan of the restore that made it
 //! incarnations/L-I-started                     the restored cluster has formed a view
+//! incarnations/L-I-opened                      the restored ledger may have been opened
 //! incarnations/L-I-call-N[-answered]           a restore's roll call, and a replica's answer
 //! incarnations/L-notice-N                      the key of the ledger's Nth roll call
 //! incarnations/L-I-at-HASH                     where one of its replicas listens

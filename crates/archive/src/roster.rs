@@ -23,6 +23,7 @@ use crate::{Archive, Bucket, Incarnation, Outage};
 const CALL: &str = "-call-";
 const ANSWERED: &str = "-answered";
 const STARTED: &str = "-started";
+const OPENED: &str = "-opened";
 const REPORT: &str = "-report";
 const FOLLOWS: &str = "-follows";
 const AT: &str = "-at-";
@@ -215,6 +216,17 @@ impl Archive {
     /// Whether this incarnation's cluster has recorded that it has started.
     pub fn has_started(&self) -> Result<bool, Outage> {
         self.exists(&self.started_key())
+    }
+
+    /// Notes that this incarnation's ledger is about to be opened.
+    pub fn note_opening(&self) -> Result<(), Outage> {
+        let key = self.prefix().origin() + OPENED;
+        metadata::write(self.bucket(), &key, &self.prefix().incarnation).map(drop)
+    }
+
+    /// Whether the bucket has the note of [`note_opening`](Self::note_opening).
+    pub fn may_have_opened(&self) -> Result<bool, Outage> {
+        self.exists(&(self.prefix().origin() + OPENED))
     }
 
     /// Stores the incarnation and the cold start that the anchors last recorded before this

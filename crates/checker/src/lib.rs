@@ -94,7 +94,12 @@ fn find_losses(
     }
     for prefix in kept.prefixes() {
         let is_growing = growing == Some(prefix.incarnation);
-        losses.extend(store_losses::find(prefix, kept, is_growing)?);
+        losses.extend(store_losses::find(
+            prefix,
+            kept,
+            is_growing,
+            sources.compares_old_history,
+        )?);
     }
     Ok(losses)
 }

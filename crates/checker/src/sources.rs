@@ -20,6 +20,9 @@ pub struct Sources {
     pub stores: Vec<Arc<dyn Bucket>>,
     /// The names of the disks and stores that the operator has declared gone.
     pub gone: Vec<String>,
+    /// Whether every object of old history is compared with the kept log, which reads each segment's index.
+    /// Otherwise another log is missed there if its objects exactly replace lost ones.
+    pub compares_old_history: bool,
 }
 
 /// The disk of a stopped replica.

@@ -51,6 +51,7 @@ pub(crate) fn find(
     prefix: &Prefix,
     kept: &Kept,
     is_growing: bool,
+    compares_old_history: bool,
 ) -> Result<Vec<Loss>, CheckError> {
     let read_back = prefix.markers.iter().filter(|it| it.is_read_back);
     let read_back = read_back.filter_map(|it| Some(it.checkpoint?.head.blocks));
@@ -60,7 +61,10 @@ pub(crate) fn find(
         kept,
         part_blocks: prefix.archive.part_blocks(),
         segment_blocks: prefix.geometry.segment_blocks.into(),
-        old_end: read_back.saturating_sub(RECENT_PARTS * prefix.archive.part_blocks()),
+        old_end: match compares_old_history {
+            true => 0,
+            false => read_back.saturating_sub(RECENT_PARTS * prefix.archive.part_blocks()),
+        },
         limit: if is_growing {
             kept.head.blocks
         } else {

@@ -277,7 +277,10 @@ RestoreError::NoSeat(_) => failure.help("give its directory with --salvage inste
         RestoreError::BeyondEnd(_) => failure.help("give an earlier position, or the other store, or disks with --salvage"),
         RestoreError::Revives(..) => failure
             .help("nothing was changed; the safe choice is to go on with the later incarnation, to which the banks can send all that it lacks")
-            .help("to go back anyway, add --bring-back, and have every bank check its failed payments first: see \"After a restore\" in docs/clients.md"),
+            .help("to go back anyway, or if you know that it was never opened, add --bring-back; each bank's payments then wait until it has cancelled its failures: see \"After a restore\" in docs/clients.md"),
+        RestoreError::Scratch(_) => failure
+            .help("nothing was changed; give --scratch a directory with room for a checkpoint and an epoch's indexes")
+            .help("or add --forget-refusals, after which a refused transfer stays so only if its sender cancels it"),
         RestoreError::Missing(_) => failure.help("give every store and every disk that you have, or choose an earlier point"),
         RestoreError::Overtaken(incarnation) => failure.help(format!(
             "do not start these directories; restore to empty ones, with --confirm {incarnation} or with a new plan"

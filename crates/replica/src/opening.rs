@@ -2,15 +2,16 @@
 //! its log lacks and that nobody has given up.
 //!
 //! The host [prepares](StoreCheck::prepare) a check from the replica's status, [runs](StoreCheck::run)
-//! it where it may block for minutes, and passes the result to [`decide`].
+//! it where it may block for minutes, and passes the result to [`decide`]. If that allows the `Open`, the
+//! host [notes it in the stores](StoreCheck::note_opening) before it logs it.
 
 use std::fmt::Write;
 use std::sync::Arc;
 
 use mendlog_archive::{Archive, Bucket, BucketId, Outage, OutageCause};
 use mendlog_base::Position;
-use mendlog_checker::{CheckError, KeptLog, Loss, Review, Sources, Token};
-use mendlog_ledger::{Control, GaveUp, Operation, Restores, StoreName, StoreState};
+use mendlog_checker::{CheckError, KeptLog, Loss, LossKind, Review, Sources, Token};
+use mendlog_ledger::{Control, GaveUp, LoadingPhase, Operation, Restores, StoreName, StoreState};
 use mendlog_state::Entry;
 use mendlog_store::{Disk, Geometry};
 
@@ -81,6 +82,7 @@ impl StoreCheck {
                 disks: Vec::new(),
                 stores,
                 gone: Vec::new(),
+                compares_old_history: false,
             },
             log: KeptLog {
                 head: status.durable_commit,
@@ -104,6 +106,32 @@ impl StoreCheck {
                 result => return result,
             }
         }
+    }
+
+    /// Tells the stores that the ledger is about to be opened, so that a later plan knows it even if the `Open`
+    /// never reaches them. It skips a store that `review` could not read, which the operator has given up.
+    /// One store is enough, since a plan that cannot read them all assumes the worst.
+    pub fn note_opening(&self, review: &Review) -> Result<(), Refusal> {
+        let is_gone = |name: &str| {
+            let mut losses = review.unrecorded.iter().chain(&review.recorded);
+            losses.any(|it| it.kind == LossKind::Gone && it.source == name)
+        };
+        let Founding {
+            ledger,
+            incarnation,
+        } = self.founding;
+        let mut result = Ok(());
+        for store in self.sources.stores.iter().filter(|it| !is_gone(it.name())) {
+            let archive = Archive::new(store.clone(), ledger, incarnation, self.sources.geometry);
+            let Err(outage) = archive.note_opening() else {
+                return Ok(());
+            };
+            result = Err(Refusal::NotYet(format!(
+                "{STAYS_CLOSED}, since {} has not taken the note that it is being opened: {outage}",
+                store.name()
+            )));
+        }
+        result
     }
 
     fn review(&self) -> Result<Review, CheckError> {
@@ -152,7 +180,10 @@ fn rule(
     undone: Option<GaveUp>,
     confirm: &str,
 ) -> Result<Vec<Control>, Refusal> {
+    // No bank has seen the loaded transfers in its feed, so none would notice that some are lost.
+    let is_load_cut = status.closed && status.loading.phase() == LoadingPhase::Interrupted;
     let token = match undone {
+        None if review.unrecorded.is_empty() && is_load_cut => review.token(status.incarnation),
         None if review.unrecorded.is_empty() => return Ok(Vec::new()),
         Some(undone) if review.unrecorded.is_empty() => Token(undone.token),
         _ => {
@@ -165,10 +196,18 @@ fn rule(
         return Ok(review.controls(status.incarnation, status.level));
     }
     let mut text = format!("{STAYS_CLOSED}, since opening it would give up:");
+    if is_load_cut {
+        _ = write!(
+            text,
+            "\n  the rest of a load, which was cut off after {} transfers; unless `mendlog reconcile` shows that \
+             those are all, load a new cluster",
+            status.loading.count()
+        );
+    }
     if let Some(GaveUp { first, last, .. }) = undone {
         _ = write!(
             text,
-            "\n  the denials, freezes or other restrictions that the plan named, at positions {first} \
+            "\n  the denials, freezes, settlements or other controls that the plan named, at positions {first} \
                  to {last}; first do again any that should stand"
         );
     }

@@ -188,6 +188,16 @@ fn loss(lead: Option<&ReplicaReport>, all: &[ReplicaReport]) -> Result<Loss, &'s
     let best = healthy.max_by_key(|it| (it.uploaded, it.lag_milliseconds));
     let best =
         best.ok_or("no store is known to be healthy, so a restore may not be possible now")?;
+    // A plan gives the stores its log, but a replica counts that only once it has listed them.
+    let is_restored = lead
+        .founding
+        .parse()
+        .is_ok_and(|it: Founding| it.incarnation != 0);
+    if is_restored && best.uploaded == 0 {
+        return Err(
+            "what a restore would lose is not known yet, since no store is known to have this incarnation's log",
+        );
+    }
     let commit = own.map(|it| it.commit).max().unwrap_or_default();
     let entries = commit.saturating_sub(best.uploaded);
     Ok(Loss {
@@ -302,6 +312,19 @@ mod tests {
             fault(&mut all[3]);
             assert_eq!(Verdict::of(6, &all).spare_replicas, None);
         }
+    }
+
+    #[test]
+    fn a_store_that_has_yet_to_be_listed_after_a_recovery_is_not_taken_for_empty() {
+        let founding = Founding::recovered(mendlog_store::LedgerId(1), 1, 7, false);
+        let mut all = six();
+        for report in &mut all {
+            report.founding = founding.to_string();
+            report.stores = vec![store(true, 0, 0)];
+        }
+        assert_eq!(Verdict::of(6, &all).restore_loses_entries, None);
+        all[3].stores = vec![store(true, 90, 0)];
+        assert_eq!(Verdict::of(6, &all).restore_loses_entries, Some(10));
     }
 
     #[test]

@@ -47,6 +47,20 @@ fn old_history_is_listed_but_not_downloaded_and_a_second_log_in_it_is_found() {
 }
 
 #[test]
+fn a_thorough_check_finds_a_second_log_whose_objects_replace_lost_ones_in_old_history() {
+    let log = Log::with_geometry(FINE, 40_005);
+    let store = log.store();
+    store.remove(&log.cut(1004).head().hash.to_string());
+    log.fork(1002..1004, 2).upload(&store, 0, 1002..1004);
+    let sources = Sources {
+        geometry: FINE,
+        compares_old_history: true,
+        ..sources(&[], &[&store])
+    };
+    assert_eq!(losses(&sources, &log), [(Branch, 1002..1004)]);
+}
+
+#[test]
 fn a_disks_history_is_not_read_whether_it_is_kept_or_given_up() {
     let geometry = Geometry {
         segment_blocks: 200,

@@ -277,6 +277,7 @@ pub fn sources(disks: &[&Arc<MemoryDisk>], stores: &[&Arc<TestBucket>]) -> Sourc
         disks: disks.collect(),
         stores: stores.iter().map(|&it| it.clone() as _).collect(),
         gone: Vec::new(),
+        compares_old_history: false,
     }
 }
 

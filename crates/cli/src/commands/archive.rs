@@ -15,11 +15,12 @@ use mendlog_client::Control;
 use mendlog_offline::restore::{ArchiveCheck, Checked, Replay, RestoreError, Sources};
 use mendlog_server::FileDisk;
 use mendlog_store::Geometry;
+use parking_lot::Mutex;
 use serde_json::json;
 
 use crate::archive::{ArchiveFlags, Progress, explain};
 use crate::connect::Cluster;
-use crate::error::{Context, Error, Exit, Result};
+use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
 use crate::{data, signals};
 
@@ -220,7 +221,7 @@ Examples:
 struct Verify {
     #[command(flatten)]
     archive: ArchiveFlags,
-    /// Begin with the epoch that holds this position, for example to resume an interrupted check
+    /// Begin with the epoch that holds this position, in every store. An interrupted check says what to give
     #[arg(long, value_name = "POSITION", default_value_t = 1)]
     from: u64,
     /// Check this incarnation of the ledger instead of the newest
@@ -250,12 +251,12 @@ pub async fn run(args: Args) -> Result {
 }
 
 /// Makes a directory for a replay, which is deleted when it is dropped.
-pub fn scratch_directory(parent: Option<&Path>) -> Result<tempfile::TempDir> {
+pub fn scratch_directory(parent: Option<&Path>) -> std::io::Result<tempfile::TempDir> {
     let parent = parent.map_or_else(std::env::temp_dir, Path::to_owned);
     let scratch = tempfile::Builder::new()
         .prefix("mendlog-replay-")
         .tempdir_in(&parent);
-    scratch.context(format!("cannot use {}", parent.display()))
+    scratch.map_err(|it| std::io::Error::other(format!("cannot use {}: {it}", parent.display())))
 }
 
 async fn repair(args: Repair) -> Result {
@@ -275,23 +276,65 @@ async fn verify(args: Verify) -> Result {
         .then(|| scratch_directory(args.scratch.as_deref()));
     let scratch = scratch.transpose()?;
     let scratch_path = scratch.as_ref().map(|scratch| scratch.path().to_owned());
+    let resumption = Arc::new(Mutex::new(Resumption::at(args.from)));
+    let shared = resumption.clone();
     tokio::select! {
-        result = tokio::task::spawn_blocking(move || args.run(scratch_path.as_deref())) => result?,
-        () = stop => Err(Error::new("interrupted").help("to go on, give --from the position after the last one above")),
+        result = tokio::task::spawn_blocking(move || args.run(scratch_path.as_deref(), &shared)) => result?,
+        () = stop => Err(Error::new("interrupted").help(resumption.lock().advice())),
+    }
+}
+
+/// Where an interrupted check may go on. Each store and the replay is a *pass* over the epochs, and `--from`
+/// applies to them all. So only the last pass moves this, and only while nothing has been found wrong.
+struct Resumption {
+    from: u64,
+    passes_left: usize,
+    has_found_fault: bool,
+}
+
+impl Resumption {
+    fn at(from: u64) -> Self {
+        Self {
+            from,
+            passes_left: usize::MAX,
+            has_found_fault: false,
+        }
+    }
+
+    /// Notes that the present pass has been through the epoch that ends at `end`.
+    fn pass_epoch(&mut self, end: Position, is_intact: bool) {
+        self.has_found_fault |= !is_intact;
+        if self.passes_left == 1 && !self.has_found_fault {
+            self.from = self.from.max(end.0 + 1);
+        }
+    }
+
+    fn end_pass(&mut self, is_intact: bool) {
+        self.has_found_fault |= !is_intact;
+        self.passes_left -= 1;
+    }
+
+    fn advice(&self) -> String {
+        match self.from {
+            1 => "run this again from the start, since it has not shown any history to be intact everywhere; a check of one store can be resumed".into(),
+            from => format!("to go on, run this again with --from {from}"),
+        }
     }
 }
 
 impl Verify {
-    fn run(&self, scratch: Option<&Path>) -> Result {
+    fn run(&self, scratch: Option<&Path>, resumption: &Mutex<Resumption>) -> Result {
         let buckets = self.archive.open_with_retries()?;
         if buckets.is_empty() {
             return Err(Error::new("--archive is needed").exit(Exit::Usage));
         }
+        resumption.lock().passes_left = buckets.len() + usize::from(scratch.is_some());
         let mut damaged = Vec::new();
         let mut unread = Vec::new();
         for bucket in &buckets {
-            let results = self.check_store(bucket);
+            let results = self.check_store(bucket, resumption);
             let results = results.map_err(|error| error.during(bucket.name()))?;
+            resumption.lock().end_pass(results.is_empty());
             if results.iter().any(Checked::is_damaged) {
                 damaged.push(bucket.name());
             } else if !results.is_empty() {
@@ -300,7 +343,7 @@ impl Verify {
         }
         let is_accounted_for = self.review(&buckets)?;
         if let Some(scratch) = scratch {
-            self.replay(&buckets, scratch)?;
+            self.replay(&buckets, scratch, resumption)?;
         }
         let problem = match &damaged[..] {
             [] if !unread.is_empty() => format!(
@@ -359,7 +402,11 @@ impl Verify {
     }
 
     /// Verifies one store and prints the results. Returns those that are not intact.
-    fn check_store(&self, bucket: &Arc<dyn Bucket>) -> Result<Vec<Checked>> {
+    fn check_store(
+        &self,
+        bucket: &Arc<dyn Bucket>,
+        resumption: &Mutex<Resumption>,
+    ) -> Result<Vec<Checked>> {
         let check =
             ArchiveCheck::open(std::slice::from_ref(bucket), self.incarnation).map_err(explain)?;
         let store = bucket.name();
@@ -378,6 +425,7 @@ impl Verify {
             let checked = check.check_epoch(epoch, &progress).map_err(explain)?;
             progress.clear();
             self.print_checked(store, Some(epoch.number), epoch.start, epoch.end, &checked)?;
+            (resumption.lock()).pass_epoch(epoch.end.position, checked.is_intact());
             faulty.extend(Some(checked).filter(|it| !it.is_intact()));
         }
         let (checked, end) = check.check_newest(&progress).map_err(explain)?;
@@ -453,7 +501,12 @@ impl Verify {
         })
     }
 
-    fn replay(&self, buckets: &[Arc<dyn Bucket>], scratch: &Path) -> Result {
+    fn replay(
+        &self,
+        buckets: &[Arc<dyn Bucket>],
+        scratch: &Path,
+        resumption: &Mutex<Resumption>,
+    ) -> Result {
         let check = ArchiveCheck::open(buckets, self.incarnation).map_err(explain)?;
         let disk = FileDisk::open(scratch).map_err(|error| data::unusable(scratch, error))?;
         let first = self.first_epoch(&check);
@@ -465,6 +518,7 @@ impl Verify {
             progress.clear();
             let number = epoch.number;
             let position = epoch.end.position;
+            resumption.lock().pass_epoch(position, true);
             self.format.print_one(&json!({"replayed_epoch": number, "through_position": position.0}), || {
                 format!("replayed epoch {number}, through position {position}: the outcomes and balances agree")
             })?;
@@ -479,5 +533,28 @@ impl Verify {
                 end.position, end.state_hash
             )
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_check_resumes_only_after_history_that_every_pass_has_found_intact() {
+        let after = |first_pass: bool, last_pass: &[bool]| {
+            let mut resumption = Resumption::at(1);
+            resumption.passes_left = 2;
+            resumption.pass_epoch(Position(10), first_pass);
+            assert_eq!(resumption.from, 1);
+            resumption.end_pass(first_pass);
+            for (&is_intact, nth) in last_pass.iter().zip(1..) {
+                resumption.pass_epoch(Position(10 * nth), is_intact);
+            }
+            resumption.from
+        };
+        assert_eq!(after(true, &[true, true]), 21);
+        assert_eq!(after(true, &[true, false, true]), 11);
+        assert_eq!(after(false, &[true, true]), 1);
     }
 }

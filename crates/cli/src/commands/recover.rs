@@ -392,6 +392,7 @@ fn apply(
     let explain = |error| planning.explain(error);
     let installer = machine.as_ref().map(|it| it.installer(plan.founding));
     let installer = installer.transpose()?;
+    let marking = planning.marking(plan, &sources)?;
     let salvaged = Sources {
         surveys: Vec::new(),
         ..sources.without_unused_stores().map_err(explain)?
@@ -465,6 +466,7 @@ fn apply(
     if plan.report().leaves_closed {
         eprintln!("The ledger is closed to payments. Check it, and then run `mendlog open`.");
     }
+    marking.inspect(|it| eprintln!("{it}"));
     // Unlock the directories, so that their replicas can start meanwhile.
     drop((sources, members, machine));
     planning.secure_history(plan, &salvaged)

@@ -145,7 +145,7 @@ async fn undoing_a_restore_brings_back_no_payment_once_the_banks_were_served_unl
     restore(&mut cluster, &format!("--to-position {kept}")).await;
     let undo = format!("restore {} --from-incarnation 0", archive_flag(&cluster));
     wait_until_archived(&cluster).await;
-    json_of(&cluster, &undo);
+    cluster.run(&undo).assert_fails(1, "may have been opened");
 
     let client = resending(&cluster.client()).await;
     let mistaken = client.incarnation().await.unwrap();
@@ -254,10 +254,10 @@ async fn a_sender_keeps_no_answer_from_any_of_three_restores_that_were_undone() 
         let first = pay_until(&cluster, 0).await;
         pay_until(&cluster, first + 3).await;
         for fork in order.map(|it| first + it) {
-            let target = format!("--from-incarnation 0 --to-position {fork}");
+            let target = format!("--from-incarnation 0 --bring-back --to-position {fork}");
             restore(&mut cluster, &target).await;
         }
-        restore(&mut cluster, "--from-incarnation 0").await;
+        restore(&mut cluster, "--from-incarnation 0 --bring-back").await;
         let kept = cluster.client().last_kept_position(0).await;
         assert_eq!(kept.unwrap(), Some(first), "{order:?}");
     }

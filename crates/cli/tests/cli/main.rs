@@ -60,6 +60,7 @@ mod renewals;
 mod repeats;
 mod restore;
 mod restore_stores;
+mod restore_targets;
 mod roles;
 mod s3;
 mod scheme;

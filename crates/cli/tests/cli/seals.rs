@@ -239,6 +239,20 @@ async fn sealed_and_moved_aside(stores: &Path) -> Cluster {
     cluster
 }
 
+#[tokio::test]
+async fn a_restore_that_loses_nothing_prints_the_command_that_marks_the_banks() {
+    let stores = tempfile::tempdir().unwrap();
+    let mut cluster = sealed_and_moved_aside(stores.path()).await;
+    let restore = confirmed(&cluster, "restore --salvage old --config 0.toml");
+
+    let said = cluster.run(&restore).stderr;
+
+    cluster.start_and_open().await;
+    let incarnation = cluster.client().incarnation().await.unwrap();
+    let command = format!("limits set --reconciled {incarnation} --marked-since 0");
+    assert!(said.contains(&format!("mendlog {command}\n")), "{said}");
+}
+
 /// Bug S431.
 #[tokio::test]
 async fn a_restores_check_of_the_history_can_be_resumed_once_its_cluster_has_paid() {

@@ -1,16 +1,20 @@
 //! What a person must know of a plan that no block shows, and so is not on the checker's list.
 
 use mendlog_base::{Head, Position, ReplicaSet};
-use mendlog_ledger::Control;
+use mendlog_ledger::{Control, Operation};
+use mendlog_state::operations;
 
 use super::choice::Chosen;
 use super::pool::Pool;
 use super::walk::Walk;
-use super::{Caution, Host, RestoreError, Settings, Survey, Target, history, seating};
+use super::{Caution, Host, Plan, RestoreError, Settings, Survey, Target, history, seating};
 
 /// The most history that a restore's plan reads: 4 GiB, or under a minute. No balance depends on
 /// history, and `mendlog archive verify` reads any amount.
 const PLAN_HISTORY_BLOCKS: u64 = 1 << 20;
+
+/// How many blocks of controls a plan passes over to find a loaded transfer.
+const BLOCKS_AFTER_A_LOAD: usize = 64;
 
 /// The cautions for a plan that keeps `chosen` up to `kept`.
 pub(super) fn find(
@@ -93,6 +97,30 @@ pub(super) fn find(
         add(!replaced.is_empty(), Caution::ReplacedFounders(replaced));
     }
     Ok(cautions)
+}
+
+/// Whether the last account or transfer that `plan` keeps is a loaded transfer, with no end of the load after it.
+pub(super) fn ends_in_a_load(pool: &Pool, plan: &Plan) -> Result<bool, RestoreError> {
+    let rewritten = plan.new_blocks().map(|it| it.block().clone());
+    pool.source.add(rewritten);
+    let mut next = pool.source.last_block(plan.kept.blocks, plan.kept.hash)?;
+    // An idle ledger may have logged nothing but controls for a long time. `Open` asks in any case.
+    for _ in 0..BLOCKS_AFTER_A_LOAD {
+        let Some(block) = next else {
+            break;
+        };
+        for operation in Vec::from_iter(operations(&block)).into_iter().rev() {
+            match operation {
+                Operation::Transfer(transfer) => return Ok(transfer.loaded),
+                Operation::Account(_) | Operation::Control(Control::EndLoading) => {
+                    return Ok(false);
+                }
+                Operation::Control(_) => {}
+            }
+        }
+        next = (pool.source).last_block(block.index(), block.block().parent())?;
+    }
+    Ok(false)
 }
 
 /// The furthest watermark that neither its own disk nor the chosen log has, whatever the target.

@@ -9,7 +9,7 @@
 //! |---|---|
 //! | Read the sources | `contents`, `read_metadata`, `survey`, `survey_file`, `source`, `pool` |
 //! | Choose a log | `choice`, `lineage`, `tail`, `tree`, `walk`, `chain` |
-//! | Say what is given up | `planner`, `report`, `cautions`, `undone`, `revived`, `entry`, `opening`, `migration` |
+//! | Say what is given up | `planner`, `report`, `cautions`, `undone`, `revived`, `refusals`, `marks`, `entry`, `opening`, `migration` |
 //! | Make sure of one ledger | `seal`, `fence`, `register`, `confirm`, `publish` |
 //! | Write the disks | `marker`, and then `seats`, `install` and `copy`, or `in_place` |
 //!
@@ -32,6 +32,7 @@ mod in_place;
 mod install;
 mod lineage;
 mod marker;
+mod marks;
 mod metadata;
 mod migration;
 mod opening;
@@ -61,13 +62,14 @@ mod walk;
 mod watched_disk;
 
 use std::io;
+use std::sync::Arc;
 
 use mendlog_archive::{MetadataError, Outage, RegisterError};
 use mendlog_base::{Hash, Level, Position, ReplicaId, ReplicaSet, Timestamp};
 use mendlog_checker::CheckError;
 use mendlog_datadir::OpenError;
 use mendlog_state::Manifest;
-use mendlog_store::Address;
+use mendlog_store::{Address, Disk, MemoryDisk};
 use parking_lot::Mutex;
 
 pub use chain::Target;
@@ -92,8 +94,8 @@ const PARTS_AT_ONCE: usize = 16;
 /// and on the disk.
 const PARTS_IN_FLIGHT: usize = 2 * PARTS_AT_ONCE;
 
-/// What a restore needs from its caller besides disks and buckets: threads, and a display of
-/// progress.
+/// What a restore needs from its caller besides disks and buckets: threads, a display of progress, and
+/// room for a replay.
 pub trait Host: Sync {
     /// Calls `task` with each number below `count`, on any threads, and waits for them all.
     fn run_all(&self, count: usize, task: &(dyn Fn(usize) + Sync)) {
@@ -102,6 +104,11 @@ pub trait Host: Sync {
 
     /// Reports how many of a stage's blocks have been dealt with.
     fn progress(&self, _stage: Stage, _done: u64, _total: u64) {}
+
+    /// An empty disk for a replay, whose checkpoint and log have this many blocks.
+    fn scratch(&self, _blocks: u64) -> io::Result<Arc<dyn Disk>> {
+        Ok(Arc::new(MemoryDisk::default()))
+    }
 }
 
 /// A [`Host`] with one thread and no display.
@@ -124,7 +131,7 @@ pub enum Stage {
     CopyingLog,
     /// Reading back and verifying all that a bucket holds.
     Verifying,
-    /// Replaying the archived log, to check that it gives the archived state.
+    /// Replaying the log, to find its outcomes or to check that it gives the archived state.
     Replaying,
 }
 
@@ -253,12 +260,15 @@ pub enum RestoreError {
     /// The log ends at this position, which is before the position that was asked for.
     #[error("the log that can be restored ends at position {0}")]
     BeyondEnd(Position),
-    /// The plan would bring back entries that this incarnation gave up, which may have served since.
+    /// The plan would bring back entries that this incarnation gave up, which may have been opened since.
     #[error(
-        "this plan would bring back entries that incarnation {0} gave up, and that cluster may have served the banks since; \
+        "this plan would bring back entries that incarnation {0} gave up, and that cluster may have been opened to the banks since; \
          a bank that was told that one of those payments failed may have paid it under a new ID"
     )]
     Revives(u64),
+    /// The replay that finds the refusals after the target could not use its scratch disk.
+    #[error("cannot replay the entries after the target, to keep their refusals: {0}")]
+    Scratch(io::Error),
     /// A block that is needed has no intact copy in any source.
     #[error("no store or disk that was given has an intact copy of {0}")]
     Missing(Address),

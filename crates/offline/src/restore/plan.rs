@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::generation;
 use mendlog_base::{Hash, Head, Level, ReplicaId, View};
-use mendlog_checker::KeptLog;
+use mendlog_checker::{KeptLog, Loss};
 use mendlog_datadir::{Cluster, Founding};
 use mendlog_ledger::{Control, IncarnationFlags, Operation, RecordStore, Restored, StoreRecord};
 use mendlog_state::{Checkpoint, Entry, operations};
@@ -43,6 +43,8 @@ pub struct Settings {
     pub brings_back: bool,
     /// How to make sure of the base checkpoint.
     pub scrutiny: Scrutiny,
+    /// See [`mendlog_checker::Sources::compares_old_history`].
+    pub compares_old_history: bool,
 }
 
 impl Settings {
@@ -110,6 +112,9 @@ pub struct Plan {
     /// beside the plan, and is not read back into this field.
     #[borsh(skip)]
     pub(super) follows: Option<(u64, Option<u64>)>,
+    /// Those of the report's losses that an earlier plan gave up. A plan that was read back has none.
+    #[borsh(skip)]
+    pub given_up_earlier: Vec<Loss>,
 }
 
 /// What a plan appends to the kept log, apart from the number of its incarnation.

@@ -26,7 +26,10 @@ impl Plan {
         settings: &Settings,
         host: &dyn Host,
     ) -> Result<Self, RestoreError> {
-        let pool = &Pool::open(sources)?;
+        let pool = &Pool {
+            compares_old_history: settings.compares_old_history,
+            ..Pool::open(sources)?
+        };
         let has_archive = !pool.sources.buckets.is_empty();
         let archived = pool.archived_checkpoints()?;
         let in_stores: Vec<Checkpoint> = archived.iter().map(|it| it.1).collect();
@@ -106,15 +109,17 @@ impl Plan {
             report: None,
             opening: None,
             follows: register::last_start(&pool.register),
+            given_up_earlier: chosen.recorded.clone(),
         };
         let mut report = plan.list_losses(pool, sources, settings, &chosen, walk)?;
-        revived::refuse(pool, walk, settings, &plan, &chosen)?;
+        revived::refuse(pool, walk, settings, &plan, &chosen, &report.census)?;
         let is_proven = settings.is_in_place && is_like_a_cold_start(&report);
         plan.level = migration::choose_level(&mut report, kept_level, is_proven);
-        let refused = match settings.forgets_refusals {
-            true => Vec::new(),
+        let (refused, shortfall) = match settings.forgets_refusals {
+            true => (Vec::new(), None),
             false => refusals::cut_off(walk, &plan, &chosen)?,
         };
+        report.cautions.extend(shortfall);
         plan.add_entry(pool, settings, walk, &chosen, report, refused)?;
         pool.source.expect_all_opened()?;
         Ok(plan)
@@ -185,6 +190,9 @@ impl Plan {
         if !self.is_rehearsal {
             let undone = undone::find(pool, self, chosen, &report.losses, walk.host)?;
             report.cautions.extend(undone);
+            if report.may_lose_entries() && cautions::ends_in_a_load(pool, self)? {
+                report.cautions.push(Caution::InterruptedLoad);
+            }
         }
         report.leaves_closed = !(settings.is_in_place
             && is_like_a_cold_start(&report)
@@ -260,7 +268,9 @@ impl Plan {
         let mut controls = Vec::new();
         let undone = report.cautions.iter().filter_map(|it| match it {
             Caution::Undone(position, _) => Some([*position; 2]),
-            Caution::UndoneEarlier(first, last) => Some([*first, *last]),
+            Caution::UndoneEarlier(first, last) | Caution::UndoneMore(first, last) => {
+                Some([*first, *last])
+            }
             _ => None,
         });
         let undone = undone.flatten();

@@ -31,6 +31,8 @@ pub(super) struct Pool {
     pub plans: Vec<Plan>,
     /// What the anchors have answered. Without a store, none is asked.
     pub register: Register,
+    /// See [`mendlog_checker::Sources::compares_old_history`].
+    pub compares_old_history: bool,
 }
 
 /// One disk of a [`Pool`].
@@ -147,6 +149,7 @@ impl Pool {
             disks,
             foundings,
             plans,
+            compares_old_history: false,
         })
     }
 
@@ -174,6 +177,7 @@ impl Pool {
             disks: self.disks.iter().map(disk).collect(),
             stores: self.sources.buckets.clone(),
             gone: Vec::new(),
+            compares_old_history: self.compares_old_history,
         }
     }
 

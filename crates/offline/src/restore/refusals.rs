@@ -1,11 +1,11 @@
 //! Keeps the refusals among the entries that a plan cuts off, so that their IDs stay used.
 //!
-//! The log has no outcomes, so the plan replays it from its checkpoint, in memory. It then logs each
-//! refused chain again, in a request that the ledger gives the same refusals.
+//! The log has no outcomes, so the plan replays it from its checkpoint. Like a replica, that keeps the accounts
+//! in memory and the tables on a disk. The plan then logs each refused chain again, in a request that the ledger
+//! gives the same refusals.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use mendlog_base::{Head, Position};
 use mendlog_datadir::Founding;
@@ -13,17 +13,15 @@ use mendlog_ledger::{
     Author, Caller, Operation, Outcome, Request, RequestId, Step, Transfer, TransferId, Withheld,
 };
 use mendlog_state::{Entry, Epoch, MAX_BATCH_WEIGHT, weight};
-use mendlog_store::{BLOCK_SIZE, Batch, MemoryDisk};
+use mendlog_store::Batch;
 
 use super::chain::{Chain, Target};
 use super::choice::Chosen;
 use super::extent::Extent;
 use super::replayer::Replayer;
 use super::walk::Walk;
-use super::{Plan, RestoreError, unless_missing};
+use super::{Caution, PARTS_AT_ONCE, Plan, RestoreError, Stage, map_all, unless_missing};
 
-/// The most blocks of a checkpoint and a log that are replayed, which all stay in memory.
-const MAX_REPLAYED_BLOCKS: u64 = (2 << 30) / BLOCK_SIZE as u64;
 /// The most bytes of refusals that are kept. Every machine reads the whole plan.
 const MAX_KEPT_BYTES: usize = 16 << 20;
 /// What a transfer counts toward that, beside its annex.
@@ -32,24 +30,39 @@ const TRANSFER_BYTES: usize = 128;
 /// in one batch.
 const REQUEST_TRANSFERS: usize = 200;
 
-/// The refused transfers of the chosen log that `plan` cuts off, in order, as far as the limits and
-/// the first missing block allow. Each is linked only if the next is of its chain.
+/// The refused transfers of the chosen log that `plan` cuts off, in order, and a caution unless those are all.
+/// Each is linked only if the next is of its chain.
 pub(super) fn cut_off(
     walk: Walk,
     plan: &Plan,
     chosen: &Chosen,
-) -> Result<Vec<Entry>, RestoreError> {
-    let mut found = Found::default();
+) -> Result<(Vec<Entry>, Option<Caution>), RestoreError> {
+    let mut found = Found {
+        read: plan.kept.position,
+        entries: Vec::new(),
+        bytes: 0,
+    };
+    let mut shortfall = None;
     if plan.target != Target::End && plan.kept.position < chosen.tip.position {
-        unless_missing(replay(walk, plan, chosen, &mut found))?;
+        shortfall = match replay(walk, plan, chosen, &mut found) {
+            Err(RestoreError::Missing(_)) => Some(Caution::UnreadRefusals(found.read)),
+            Err(RestoreError::Io(error)) => return Err(RestoreError::Scratch(error)),
+            result => result?,
+        };
     }
     found.end_chain();
     let mut refused = found.entries;
     remove_markers(&mut refused);
-    Ok(refused)
+    Ok((refused, shortfall))
 }
 
-fn replay(walk: Walk, plan: &Plan, chosen: &Chosen, found: &mut Found) -> Result<(), RestoreError> {
+/// Adds the refusals to `found`. Returns a caution if it has stopped before the end of the log.
+fn replay(
+    walk: Walk,
+    plan: &Plan,
+    chosen: &Chosen,
+    found: &mut Found,
+) -> Result<Option<Caution>, RestoreError> {
     let source = walk.source;
     let manifest = chosen
         .base
@@ -59,28 +72,40 @@ fn replay(walk: Walk, plan: &Plan, chosen: &Chosen, found: &mut Found) -> Result
     let tables = manifest
         .iter()
         .flat_map(|it| Extent::of_tables(source, it.tables()));
-    let room = MAX_REPLAYED_BLOCKS.saturating_sub(tables.map(|it| it.blocks()).sum());
-    let end = chosen.chain.start().blocks + room;
-    if plan.kept.blocks >= end {
-        return Ok(());
-    }
-
-    let scratch = Arc::new(MemoryDisk::default());
+    let table_blocks: u64 = tables.map(|it| it.blocks()).sum();
+    let start = chosen.chain.start().blocks;
+    let log_blocks = chosen.tip.blocks - start;
+    let scratch = walk.host.scratch(table_blocks + log_blocks)?;
     // An earlier epoch may have lost its index, which the replay does not need.
     let floor = manifest.and_then(|it| it.epochs.last().map(Epoch::floor_after));
     let mut replayer = Replayer::open(source, chosen.base, floor, scratch, 0, walk.host)?;
     // The chosen chain may stop at the end of the target's epoch.
     let rest = as_far_as_a_hole(walk, chosen.chain.end(), chosen.tip)?;
-    let mut read = plan.kept.position;
-    for run in [chosen.chain.runs(0), rest.runs(0)].concat() {
-        let applied = unless_missing(run.read(source).and_then(|it| replayer.apply(it)))?;
-        read = visit_after(&replayer, read, |it| found.add(it))?;
-        if applied.is_none() || found.bytes >= MAX_KEPT_BYTES || replayer.applied.blocks >= end {
-            break;
+    let runs = [chosen.chain.runs(0), rest.runs(0)].concat();
+    let mut reached = start;
+    'log: for wave in runs.chunks(PARTS_AT_ONCE) {
+        let parts = map_all(walk.host, wave, |run| unless_missing(run.read(source)))?;
+        for (run, blocks) in wave.iter().zip(parts) {
+            let Some(blocks) = blocks.filter(|_| !found.is_full()) else {
+                break 'log;
+            };
+            let applied = unless_missing(replayer.apply(blocks))?;
+            found.read = visit_after(&replayer, found.read, |it| found.add(it))?;
+            if applied.is_none() {
+                break 'log;
+            }
+            reached = run.end.blocks;
+            replayer.remove_tables(|name| !replayer.state.reader.needs(name))?;
         }
-        replayer.remove_tables(|name| !replayer.state.reader.needs(name))?;
+        (walk.host).progress(Stage::Replaying, reached - start, log_blocks);
     }
-    found.remove_late_retries(&replayer, plan.kept.position)
+    found.remove_late_retries(&replayer, plan.kept.position)?;
+    Ok(
+        (reached < chosen.tip.blocks).then(|| match found.is_full() {
+            true => Caution::TooManyRefusals(found.read),
+            false => Caution::UnreadRefusals(found.read),
+        }),
+    )
 }
 
 /// The log from `start` toward `tip`, up to its first hole.
@@ -139,13 +164,18 @@ fn visit_after(
 }
 
 /// The final refusals that a replay has met.
-#[derive(Default)]
 struct Found {
+    /// The last position that has been looked at.
+    read: Position,
     entries: Vec<Entry>,
     bytes: usize,
 }
 
 impl Found {
+    fn is_full(&self) -> bool {
+        self.bytes >= MAX_KEPT_BYTES
+    }
+
     /// Takes the log's next entry.
     fn add(&mut self, entry: Entry) {
         match entry.request.and(entry.result) {

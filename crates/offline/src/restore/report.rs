@@ -116,6 +116,26 @@ pub enum Caution {
         newest = Level::NEWEST
     )]
     Migration(Level),
+    /// The entries after this position were not replayed, since the plan has no room for more refusals.
+    #[error(
+        "this plan has no room for the refusals after position {0}, so their IDs are free again, and each stays refused only if its sender cancels it"
+    )]
+    TooManyRefusals(Position),
+    /// The entries after this position could not be replayed, since a block has no intact copy.
+    #[error(
+        "the entries after position {0} cannot be replayed, since a block has no intact copy, so the IDs of their refusals are free again, and each stays refused only if its sender cancels it"
+    )]
+    UnreadRefusals(Position),
+    /// Restrictions from the first of these positions to the second are given up, and are too many to name.
+    #[error(
+        "this plan undoes more freezes, limits or the like than it can list, at positions {0} to {1}; find them in your records or in the log of a rehearsal, and do again any that should stand before `mendlog open`"
+    )]
+    UndoneMore(Position, Position),
+    /// The kept log ends inside a load.
+    #[error(
+        "the kept log ends in the middle of a load, which cannot be continued; no bank would send the rest of that history again, so keep more of the log, or load a new cluster"
+    )]
+    InterruptedLoad,
 }
 
 /// What a plan does to one disk.

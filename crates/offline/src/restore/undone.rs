@@ -1,4 +1,4 @@
-//! Finds the restrictions among the entries that a plan gives up.
+//! Finds the restrictions and settlements among the entries that a plan gives up.
 //!
 //! A restore that undoes a theft also undoes the denial of the stolen key. Nothing is carried over,
 //! since the thief may have denied the operators. The plan names each, and `mendlog open` asks.
@@ -7,14 +7,46 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::{Hash, Head, Position};
 use mendlog_checker::{Loss, LossKind};
-use mendlog_ledger::{BankStatus, Control, GaveUp, Limit, SetLimit};
+use mendlog_ledger::{BankStatus, Control, GaveUp, Limit, SetLimit, Settlement};
 use mendlog_state::unproposed_controls;
 use mendlog_store::LogBlock;
 
-use super::choice::Chosen;
+use super::choice::{Chosen, is_about_an_account};
 use super::pool::Pool;
 use super::walk::Walk;
 use super::{Caution, Host, Plan, RestoreError, entry};
+
+/// The most restrictions that a plan names of those about an account, and of the others. Every machine reads the
+/// whole report, and one change of policy can touch every account.
+const MAX_NAMED: usize = 5000;
+
+/// The restrictions that have been found.
+#[derive(Default)]
+struct Found {
+    /// The earliest, with their descriptions. The second set has those about an account.
+    named: [BTreeSet<(Position, String)>; 2],
+    /// The first and last position of the rest.
+    unnamed: Option<(Position, Position)>,
+}
+
+impl Found {
+    /// Adds each restriction in a block, whatever its outcome was, unless the plan has written it again.
+    fn add(&mut self, block: &LogBlock, rewritten: &BTreeMap<Position, Control>) {
+        for (position, control) in unproposed_controls(block) {
+            if rewritten.get(&position) == Some(&control) {
+                continue;
+            }
+            let named = &mut self.named[usize::from(is_about_an_account(control))];
+            named.extend(describe(control).map(|it| (position, it)));
+            if named.len() > MAX_NAMED
+                && let Some((latest, _)) = named.pop_last()
+            {
+                let (first, last) = self.unnamed.unwrap_or((latest, latest));
+                self.unnamed = Some((first.min(latest), last.max(latest)));
+            }
+        }
+    }
+}
 
 /// A caution for each restriction that can be read in `losses`, which are those of `plan`.
 pub(super) fn find(
@@ -50,7 +82,8 @@ pub(super) fn find(
         host,
         checkpoints: &[],
     };
-    let mut found = BTreeSet::new();
+    let mut found = Found::default();
+    let rewritten = BTreeMap::from_iter(plan.new_blocks().flat_map(unproposed_controls));
     while let Some(((blocks, hash), first)) = unread.pop_last() {
         let end = Head {
             blocks,
@@ -58,7 +91,7 @@ pub(super) fn find(
             ..Head::GENESIS
         };
         let visit = |block: &LogBlock| {
-            found.extend(restrictions(block));
+            found.add(block, &rewritten);
             // Most sources hold a part of the same stretch, which need not be read again.
             let here = (block.index() + 1, block.block().hash());
             if unread.get(&here).is_some_and(|&it| it >= first) {
@@ -67,9 +100,8 @@ pub(super) fn find(
         };
         walk.back_from(end, first, |_| Ok(false), visit)?;
     }
-    for kept in plan.new_blocks().flat_map(restrictions) {
-        found.remove(&kept);
-    }
+    let more = found.unnamed.map(|it| Caution::UndoneMore(it.0, it.1));
+    let found = BTreeSet::from_iter(found.named.into_iter().flatten());
     // The sources may no longer have what an earlier plan gave up, but its question is in the log.
     let is_named = |position| found.iter().any(|it| it.0 == position);
     let earlier = (unopened.iter().flatten())
@@ -78,13 +110,7 @@ pub(super) fn find(
     let earlier = BTreeSet::from_iter(earlier).into_iter();
     let earlier = earlier.map(|it| Caution::UndoneEarlier(it.0, it.1));
     let cautions = found.into_iter().map(|it| Caution::Undone(it.0, it.1));
-    Ok(cautions.chain(earlier).collect())
-}
-
-/// The position and a description of each restriction in a block, whatever its outcome was.
-fn restrictions(block: &LogBlock) -> impl Iterator<Item = (Position, String)> {
-    unproposed_controls(block)
-        .filter_map(|(position, control)| Some((position, describe(control)?)))
+    Ok(cautions.chain(more).chain(earlier).collect())
 }
 
 /// A limit or cap counts whether it was lowered or raised, since its entry has only the new value.
@@ -105,6 +131,20 @@ fn describe(control: Control) -> Option<String> {
         }
         Control::RequireApproval { is_required: true } => Some("the two-person rule".into()),
         Control::CloseCycle { .. } => Some("the close of a settlement cycle".into()),
+        // The debt comes back, and counts against its bank's cap.
+        Control::SettleCycle(Settlement {
+            cycle,
+            bank,
+            currency,
+        }) => {
+            let bank = bank.map_or("every bank".into(), |it| format!("bank {}", it.0));
+            let currency = currency
+                .map(|it| format!(" in {}", String::from_utf8_lossy(&it.0)))
+                .unwrap_or_default();
+            Some(format!(
+                "the settlement of cycle {cycle} by {bank}{currency}"
+            ))
+        }
         // It is about an earlier incarnation, so it would no longer count.
         Control::SetLimit(it) if it.limit == Limit::Reconciled => None,
         Control::SetLimit(SetLimit { bank, .. }) => Some(match bank {
@@ -135,7 +175,6 @@ fn describe(control: Control) -> Option<String> {
         | Control::SetBankStatus { .. }
         | Control::RequireApproval { .. }
         | Control::SetNetDebitCap { .. }
-        | Control::SettleCycle(_)
         | Control::SetReceiving { .. } => None,
         // These concern the cluster, and stop no payment.
         Control::Restored(_)

@@ -270,6 +270,7 @@ impl ArchiveCheck {
             disks: Vec::new(),
             stores: self.buckets.clone(),
             gone: Vec::new(),
+            compares_old_history: false,
         };
         let log = KeptLog {
             head: self.follow_tail(host)?.0.end(),

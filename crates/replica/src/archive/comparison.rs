@@ -289,6 +289,7 @@ impl Request {
             disks: Vec::new(),
             stores: self.buckets.clone(),
             gone: Vec::new(),
+            compares_old_history: false,
         };
         let review = mendlog_checker::review(
             &sources,

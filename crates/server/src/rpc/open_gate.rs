@@ -5,6 +5,7 @@
 //! outlives the call that began it. A retry of that call collects the result.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use connectrpc::ConnectError;
@@ -37,6 +38,8 @@ pub struct OpenGate {
     disk: Arc<dyn Disk>,
     /// The check that has begun, and whose result no call has collected.
     pending: Mutex<Option<oneshot::Receiver<Finished>>>,
+    /// Whether the stores have been told of the opening. A slow store may take longer than a call waits.
+    is_noted: Arc<AtomicBool>,
 }
 
 impl OpenGate {
@@ -45,6 +48,7 @@ impl OpenGate {
         Self {
             disk,
             pending: Mutex::default(),
+            is_noted: Arc::default(),
         }
     }
 
@@ -58,27 +62,45 @@ impl OpenGate {
         undone: Option<GaveUp>,
         confirm: &str,
     ) -> Result<Vec<Control>, ConnectError> {
-        let review = self.review_stores(config, status).await?;
-        let verdict = opening::decide(review, status, restores, undone, confirm);
+        let stores = config.archive.buckets.iter().cloned().map(with_retries);
+        let geometry = config.cluster.geometry;
+        let check = StoreCheck::prepare(status, self.disk.clone(), stores.collect(), geometry);
+        let check = check.map_err(refused)?;
+        let review = match &check {
+            Some(check) => self.review_stores(check.clone()).await?,
+            None => Review::default(),
+        };
+        let verdict = opening::decide(review.clone(), status, restores, undone, confirm);
         let is_confirmed = verdict.ruling.is_ok();
         for loss in &verdict.losses {
             tracing::warn!(is_confirmed, %loss, "opening the ledger gives this up");
         }
-        verdict.ruling.map_err(refused)
+        let controls = verdict.ruling.map_err(refused)?;
+        if let Some(check) = check.filter(|_| status.closed) {
+            self.note_opening(check, review).await?;
+        }
+        Ok(controls)
+    }
+
+    /// Leaves the note in a store, unless that has been done. If this is cancelled, the write goes on.
+    async fn note_opening(&self, check: StoreCheck, review: Review) -> Result<(), ConnectError> {
+        if self.is_noted.load(Relaxed) {
+            return Ok(());
+        }
+        let is_noted = self.is_noted.clone();
+        let note = move || {
+            let noted = check.note_opening(&review);
+            is_noted.fetch_or(noted.is_ok(), Relaxed);
+            noted
+        };
+        let noted = tokio::task::spawn_blocking(note).await;
+        noted
+            .map_err(|it| ConnectError::unavailable(it.to_string()))?
+            .map_err(refused)
     }
 
     /// Compares the replica's stores with the log, or fails if that has yet to finish.
-    async fn review_stores(
-        &self,
-        config: &Config,
-        status: &Status,
-    ) -> Result<Review, ConnectError> {
-        let stores = config.archive.buckets.iter().cloned().map(with_retries);
-        let geometry = config.cluster.geometry;
-        let check = StoreCheck::prepare(status, self.disk.clone(), stores.collect(), geometry);
-        let Some(check) = check.map_err(refused)? else {
-            return Ok(Review::default());
-        };
+    async fn review_stores(&self, check: StoreCheck) -> Result<Review, ConnectError> {
         let is_first = self.pending.try_lock().is_ok_and(|it| it.is_none());
         let wait = if is_first {
             FIRST_CALL_WAIT

@@ -126,12 +126,14 @@ impl Cluster {
         let stores = self.world.buckets.iter().map(|it| it.link(me)).collect();
         let disk = self.world.machines[me.index()].disk.clone();
         let check = StoreCheck::prepare(&status, disk, stores, self.world.setup.geometry)?;
-        let review = self.as_operator(|_| check.map(|it| it.run(|_, _| {})).transpose());
+        let review = self.as_operator(|_| check.clone().map(|it| it.run(|_, _| {})).transpose());
         let review = review.map_err(|it| Refusal::NotYet(it.to_string()))?;
 
         let undone = opening::undone_restrictions(&entries);
         let review = review.unwrap_or_default();
-        let mut controls = opening::decide(review, &status, &restores, undone, token).ruling?;
+        let mut controls =
+            opening::decide(review.clone(), &status, &restores, undone, token).ruling?;
+        self.as_operator(|_| check.map_or(Ok(()), |it| it.note_opening(&review)))?;
         let incarnation = status.incarnation;
         controls.push(Control::Open { incarnation });
         self.operator.to_open = None;

@@ -442,7 +442,12 @@ fn a_restore_does_not_take_an_abandoned_recovery_for_the_ledger() {
 
         assert!(!is_intact(&real));
         assert_eq!(told(&real, Target::End, &[]), Told::TwoLogs);
-        assert_real_log_is_offered(real.restore_sources([]), &Settings::default(), last);
+        // The recovery opened its ledger, so the operator must say that it may be passed over.
+        let settings = Settings {
+            brings_back: true,
+            ..Settings::default()
+        };
+        assert_real_log_is_offered(real.restore_sources([]), &settings, last);
     }
 }
 

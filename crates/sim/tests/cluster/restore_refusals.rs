@@ -2,7 +2,7 @@
 
 use mendlog_base::Position;
 use mendlog_ledger::{Control, Limit, Operation, Outcome, SetLimit, Transfer, TransferId};
-use mendlog_offline::restore::{Plan, Sequential, Settings, Target};
+use mendlog_offline::restore::{Caution, Plan, Sequential, Settings, Target};
 use mendlog_sim::{Cluster, Setup, seconds, transfer};
 
 use crate::fixtures::*;
@@ -44,12 +44,19 @@ fn a_refusal_is_kept_whichever_later_object_of_the_log_is_lost() {
     let mut later = cluster.bucket(0).keys("/log/");
     later.retain(|it| !earlier.contains(it));
     assert!(later.len() > 3);
+    let mut was_told = false;
     // Each loss moves the first hole nearer to the refusal.
     for key in later.iter().rev().skip(1) {
         cluster.bucket(0).remove(key);
         let plan = Plan::new(&cluster.restore_sources([]), &to(kept), &Sequential).unwrap();
         assert_eq!(plan.kept_refusals(), 1, "without {key}");
+        let is_told = |it| matches!(it, &Caution::UnreadRefusals(last) if last > kept);
+        was_told |= plan.report().cautions.iter().any(is_told);
     }
+    assert!(
+        was_told,
+        "no plan said that it could not read some refusals"
+    );
 }
 
 #[test]

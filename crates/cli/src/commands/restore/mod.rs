@@ -2,12 +2,14 @@
 //! disks.
 //!
 //! `mendlog_offline::restore` makes all the decisions. `planning` has the steps that `recover` shares,
-//! `report` formats the plan, `room` checks that it fits, and `old_cluster` looks for old replicas that are still running.
+//! `report` formats the plan, `room` checks that it fits, `scratch` has the disk for a replay,
+//! and `old_cluster` looks for old replicas that are still running.
 
 mod old_cluster;
 pub(super) mod planning;
 mod report;
 mod room;
+mod scratch;
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -30,6 +32,7 @@ use crate::data::{self, GeometryName};
 use crate::error::{Context, Error, Exit, Result};
 use planning::{Consent, OPEN_FILES_PER_DIRECTORY, Planning, until_not_outrun};
 use room::CopySize;
+use scratch::ScratchHost;
 
 /// A plan downloads a checkpoint of up to this many blocks (64 MiB), since that takes no time to speak of.
 const CHECKED_BLOCKS: u64 = 16_384;
@@ -88,6 +91,10 @@ pub struct Args {
     /// Give it only if those entries cannot be replayed, or are an intruder's
     #[arg(long)]
     forget_refusals: bool,
+    /// Where to replay the entries that the target cuts off, to find their refusals. That takes as much memory as a
+    /// replica, and room for a checkpoint and an epoch's indexes [default: TMPDIR]
+    #[arg(long, value_name = "DIR")]
+    scratch: Option<PathBuf>,
     /// Make a copy for a drill: write nothing to the archive, and leave the real cluster running
     #[arg(long)]
     rehearsal: bool,
@@ -98,8 +105,8 @@ pub struct Args {
     /// Leave old history to the archive even if only one store has it, as the replicas do with this flag
     #[arg(long, env = "MENDLOG_PRUNE_WITH_ONE_STORE", value_parser = clap::builder::BoolishValueParser::new())]
     prune_with_one_store: bool,
-    /// Download the whole checkpoint while planning, however large it is. Otherwise it is verified only as it is
-    /// copied, unless --salvage is given
+    /// Download the whole checkpoint while planning, however large it is, and compare all old history with the log.
+    /// Otherwise the checkpoint is verified only as it is copied, unless --salvage is given
     #[arg(long)]
     thorough: bool,
     /// Carry out the plan without a prompt, if it is a rehearsal, or if it gives up nothing and most of
@@ -152,7 +159,10 @@ pub fn run(args: Args) -> Result {
     let is_resumed = begun.is_some();
     let mut plan = match begun.map_or_else(|| planning.published(&sources), |it| Ok(Some(it)))? {
         Some(plan) => args.check_matches(&plan, has_archive).map(|()| plan)?,
-        None => Plan::new(&sources, &args.settings(), &progress).map_err(explain)?,
+        None => {
+            let host = ScratchHost::new(&progress, args.scratch.as_deref());
+            Plan::new(&sources, &args.settings(), &host).map_err(explain)?
+        }
     };
     progress.clear();
 
@@ -243,6 +253,7 @@ pub fn run(args: Args) -> Result {
             "a replica has run in --data since the restore that is shown above".to_owned(),
         ));
     }
+    let marking = planning.marking(&plan, &sources)?;
     plan.claim(&sources, &destinations).map_err(explain)?;
     planning.close_salvaged(&plan)?;
     plan.publish(&sources, &progress).map_err(explain)?;
@@ -266,6 +277,7 @@ pub fn run(args: Args) -> Result {
         .print_one(&installed_json(&plan, &directories, &installed), || {
             describe_installed(&plan, &directories, &installed, installer.is_some())
         })?;
+    marking.inspect(|it| eprintln!("{it}"));
     // Unlock the new directories, so that their replicas can start meanwhile.
     drop((destinations, machine));
     planning.secure_history(&plan, &sources)?;
@@ -347,6 +359,7 @@ impl Args {
                 true => Scrutiny::Download,
                 false => Scrutiny::ListBeyond(CHECKED_BLOCKS),
             },
+            compares_old_history: self.thorough,
             named_stores: self.planning.named_stores(),
             is_self_contained: matches!(self.history, Some(HistoryFlag::All)),
             ..self.planning.settings()

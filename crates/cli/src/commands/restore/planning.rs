@@ -10,7 +10,7 @@ use mendlog_archive::Identity;
 use mendlog_base::{Hash, ReplicaId, ReplicaSet};
 use mendlog_ledger::StoreName;
 use mendlog_offline::restore::{
-    LossKind, OldReplica, Plan, RestoreError, RollCall, Settings, Sources, Token,
+    Caution, LossKind, OldReplica, Plan, RestoreError, RollCall, Settings, Sources, Token,
 };
 use mendlog_replica::ROLL_CALL_WAIT;
 use mendlog_server::{ArchiveUrl, DirectoryError, FileDisk};
@@ -65,8 +65,8 @@ pub struct Planning {
     /// back too far
     #[arg(long, value_name = "N")]
     from_incarnation: Option<u64>,
-    /// Bring back entries that a later incarnation gave up, although it has served the banks since.
-    /// Each bank must then check the payments that failed in that incarnation, or it may pay twice
+    /// Bring back entries that a later incarnation gave up, although it may have been opened since.
+    /// Each bank's payments then wait until it has cancelled those that failed in that incarnation
     #[arg(long)]
     bring_back: bool,
     /// Carry out the plan without a prompt, if this is its token. Once it has been begun, its new
@@ -354,6 +354,18 @@ impl Planning {
         Ok(())
     }
 
+    /// For a plan that loses nothing but leaves the ledger closed, how to spare the banks from reconciling.
+    pub fn marking(&self, plan: &Plan, sources: &Sources) -> Result<Option<String>> {
+        let since = plan.marks_stand_since(sources);
+        Ok(since.map_err(|it| self.explain(it))?.map(|since| {
+            format!(
+                "This plan loses nothing. Once the ledger is open, mark every bank that was not already waiting:\n  \
+                 mendlog limits set --reconciled {} --marked-since {since}",
+                plan.founding.incarnation
+            )
+        }))
+    }
+
     fn is_gone(&self, replica: OldReplica, kept: u64) -> bool {
         (self.gone.iter()).any(|it| old_replica(it, kept) == Some(replica))
     }
@@ -377,7 +389,9 @@ fn needs_a_person(plan: &Plan) -> bool {
     let report = plan.report();
     match plan.is_rehearsal {
         true => {
-            !report.cautions.is_empty() || report.given_up().any(|it| it.kind != LossKind::Branch)
+            let is_damage = |it| !matches!(it, &Caution::TooManyRefusals(_));
+            report.cautions.iter().any(is_damage)
+                || report.given_up().any(|it| it.kind != LossKind::Branch)
         }
         false => report.may_lose_entries(),
     }

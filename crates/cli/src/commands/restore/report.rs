@@ -48,7 +48,11 @@ pub fn describe(plan: &Plan, size: Option<CopySize>) -> String {
         ),
     ] {
         let losses = report.losses.iter().filter(|it| kinds.contains(&it.kind));
-        let lines: String = losses.map(|it| format!("\n  {it}")).collect();
+        let line = |loss| match plan.given_up_earlier.contains(loss) {
+            true => format!("\n  {loss} (an earlier plan has already given this up)"),
+            false => format!("\n  {loss}"),
+        };
+        let lines: String = losses.map(line).collect();
         sections.extend((!lines.is_empty()).then(|| format!("{heading}{lines}")));
     }
     sections.extend(plan.first_rewritten().map(|first| {
@@ -75,7 +79,7 @@ pub fn describe(plan: &Plan, size: Option<CopySize>) -> String {
     if report.given_up().next().is_some() || report.old_disks_tolerated().is_none() {
         sections.push(format!(
             "The plan keeps {} of the refusals that it gives up. Any other no longer holds its ID, so the banks must \
-            discard their queued retries. Entries that were not read may include denials and freezes.",
+            cancel their failures. Entries that were not read may include denials and freezes.",
             plan.kept_refusals()
         ));
     }
@@ -208,6 +212,7 @@ pub fn to_json(plan: &Plan, size: Option<CopySize>) -> Value {
         "warnings": warnings.collect::<Vec<_>>(),
         "keeps_all_that_these_sources_hold": report.given_up().next().is_none(),
         "may_lose_entries": report.may_lose_entries(),
+        "kept_refusals": plan.kept_refusals(),
         "leaves_closed": report.leaves_closed,
         "disks_needed": disks_needed(plan),
         "token": (disks_needed(plan) == 0).then(|| report.token.to_string()),
