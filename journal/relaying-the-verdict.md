@@ -54,3 +54,14 @@ A model would have to predict each answer, and so would repeat the author's assu
 
 With 0.6.0's replica, command and Rust and Go clients, seed 1 gave 1,185 answers, and 25 of its 60 families of IDs failed. They showed a forgotten refusal that was later paid, an approval that called a payment too old,
 and posts that were paid after a refusal or called refused after their payment.
+
+On the fixed replica it then failed 5 of 60 families, for two mistakes in the fixes themselves, which no written case had. `import` searched only from the first use of an ID that it had seen, and so missed the other bank's earlier post.
+And a post whose ID a different, refused transfer had used got the same answer as a post that was itself refused, so the commands gave it that transfer's refusal. The replica now gives `DUPLICATE_ID` as the first outcome there.
+
+## What was deleted
+
+`approval grant` had its own search for earlier uses of a proposal's IDs, with its own rule for which of them the ledger would refuse. The replica now makes that search at every level, so only its refusal is relayed.
+The libraries' retry with `several_legs` went with the look-up that needed it.
+
+The clients still recognize one refusal by its words: that of a field which a replica does not know ([S433](bugs/S433.md)). Deleting that was planned, and dropped. A replica of 0.5.0 gives the refusal before it asks any peer,
+so nothing in a later release can stop an old process at a listed address from giving it. Without the match, a client whose first answer was lost would again say that a payment which ran was invalid.

@@ -286,6 +286,10 @@ class Ledger:
         position = self.propose(library, chain)
         listed = [it["position"] for it in self.call(library, "operator-bob", "proposals", None)["proposals"]]
         receipts = self.call(library, "operator-bob", "approve", listed.index(position))
+        if isinstance(receipts, dict):
+            assert receipts["error"] == "precondition", receipts
+            self.command("operator-alice", "approval", "withdraw", str(position))
+            return [Said.NOTHING] * len(chain)
         return [said_by_outcome(it["outcome"]) for it in receipts]
 
     def by_grant(self, library: str, _: str, chain: list[Transfer]) -> list[Said]:

@@ -134,6 +134,7 @@ impl Error {
                 .help("for new payments with random IDs, the operator can run `mendlog limits set --reconciled` once you have dropped your queued retries"),
             Precondition(why) if is(why, Reason::Level) => self.help("`mendlog status` shows the ledger's level, and the level that each replica offers"),
             Precondition(why) if is(why, Reason::NoQuorumLeft) => self.exit(Exit::Refused),
+            Precondition(why) if is(why, Reason::NameTheBank) => self.help("give that bank's number as --sender, or `operator` for only what the operator sent first").exit(Exit::Usage),
             Precondition(_) => self,
             SearchTooLong { needs } => self
                 .help(format!("nothing was sent; to make that search, run this again with --deadline {}m", needs.as_secs() / 50 + 1))

@@ -2,26 +2,16 @@
 
 from collections.abc import Sequence
 
-from mendlog._errors import Precondition, Unavailable
+from mendlog._errors import Unavailable
 from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route
 from mendlog._transfers import transfer_or_note
 from mendlog.v1 import ledger_pb2 as api
 
 
-def get_transfers(route: Route, request: api.GetTransfersRequest, due: float | None = None) -> api.GetTransfersResponse:
-    """Calls `GetTransfers`, and asks again for what its answer left out. All of that must end by `due`, if given."""
+def get_transfers(route: Route, request: api.GetTransfersRequest) -> api.GetTransfersResponse:
+    """Calls `GetTransfers`, and asks again for what its answer left out."""
     first = Attempts(route, ITEMS_PER_ENTRY * len(request.ids))
-    if due is not None:
-        first.due = due
-    try:
-        answer = first.call("GetTransfers", request, api.GetTransfersResponse)
-    except Precondition:
-        # A replica of 0.5.0 refuses this field, so it is set only once a replica has asked for it.
-        if not request.own_only or request.several_legs:
-            raise
-        with_legs = api.GetTransfersRequest(several_legs=True)
-        with_legs.MergeFrom(request)
-        return get_transfers(route, with_legs, first.due)
+    answer = first.call("GetTransfers", request, api.GetTransfersResponse)
 
     # The later rounds are for IDs that several senders have used.
     for at_once in (256, 16, 1):

@@ -1,11 +1,7 @@
 //! `mendlog approval`: the two-person rule, and the proposals that wait for a second person.
 
-use std::collections::HashSet;
-
 use clap::Subcommand;
-use mendlog_client::{
-    Change, Client, Control, Entry, Outcome, Proposal, Proposals, Receipt, Sender, Transfer,
-};
+use mendlog_client::{Cause, Change, Client, Control, Entry, Outcome, Proposal, Proposals};
 
 use super::{controls, log, lookup};
 use crate::connect::Cluster;
@@ -164,51 +160,6 @@ fn set_swept(operation: &mut Option<mendlog_client::Operation>, moved: u64) {
     }
 }
 
-/// Fails if a proposed transfer has already been decided. The ledger would refuse it only if it
-/// still remembers the ID.
-async fn check_not_paid(client: &Client, proposed: &[Entry]) -> Result {
-    // The ledger refuses a repeat of a dated version 7 ID by itself, so a new payment needs no search.
-    let chosen = proposed
-        .iter()
-        .filter_map(Entry::transfer)
-        .filter(|it| it.id.get_version_num() != 7 || it.created_at.is_none());
-    let transfers = Vec::from_iter(chosen.map(|it| Transfer {
-        linked: false,
-        ..it.clone()
-    }));
-    if transfers.is_empty() {
-        return Ok(());
-    }
-    let earlier = client.earlier_receipts(&transfers).await?;
-    let ids = Vec::from_iter(transfers.iter().map(|it| it.id));
-    let in_use = client
-        .transfers_in_use(Some(Sender::Operator), &ids)
-        .await?;
-    let recent = in_use
-        .entries
-        .iter()
-        .filter(|it| it.time > in_use.window_start);
-    let remembered: HashSet<u64> = recent.map(|it| it.position).collect();
-    let mut earlier = earlier.into_iter().flatten();
-    let Some(Receipt {
-        position, outcome, ..
-    }) = earlier.find(|it| !remembered.contains(&it.position))
-    else {
-        return Ok(());
-    };
-    Err(Error::new(format!(
-        "the transfer at position {position} has already used one of the proposal's IDs"
-    ))
-    .help(format!(
-        "nothing was approved: see `mendlog log --after {}`, and withdraw the proposal",
-        position - 1
-    ))
-    .exit(match outcome {
-        Outcome::InDoubt => Exit::NoAnswer,
-        _ => Exit::IdConflict,
-    }))
-}
-
 /// Fails if a proposed post or void would close a hold that was placed after it was proposed.
 async fn check_same_holds(client: &Client, proposed: &[Entry]) -> Result {
     for entry in proposed {
@@ -228,9 +179,14 @@ async fn grant(seen: Seen) -> Result {
     let client = common.cluster.client()?;
     let (proposal, mut entries) = find(&client, seen.one.proposal).await?;
     seen.check(proposal.incarnation)?;
-    check_not_paid(&client, &entries).await?;
     check_same_holds(&client, &entries).await?;
-    let receipts = client.approve(&proposal).await?;
+    let receipts = match client.approve(&proposal).await {
+        // The replica gives no reason of its own when the ledger has forgotten a use of one of the IDs.
+        Err(mendlog_client::Error::Precondition(why)) if why.cause() == Cause::Replica(None) => {
+            return Err(Error::new(why).exit(Exit::IdConflict));
+        }
+        receipts => receipts?,
+    };
     for (entry, receipt) in entries.iter_mut().zip(receipts.iter()) {
         set_swept(&mut entry.operation, receipt.moved.unwrap_or(0));
     }

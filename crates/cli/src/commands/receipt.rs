@@ -10,8 +10,9 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use futures::future::join_all;
+use mendlog_client::api::reason::Reason;
 use mendlog_client::{
-    Checkpoint, Entry, ReceiptKeys, ReceiptQuery, Sender, Uuid, VerifiedReceipt, VerifyError,
+    Cause, Checkpoint, Entry, ReceiptKeys, ReceiptQuery, Sender, Uuid, VerifiedReceipt, VerifyError,
 };
 use mendlog_receipt::{Consistency, MAX_TEXT_SIZE, PublicKey, Receipt};
 
@@ -225,6 +226,14 @@ async fn get(args: Get) -> Result {
             return Err(Error::from(error).help(
                 "give --sender if another bank sent the transfer, or --position if the transfer is older than the ID window",
             ));
+        }
+        // As for an ID from before the window, this exit code does not say that nothing was paid.
+        Err(mendlog_client::Error::Precondition(why))
+            if why.cause() == Cause::Replica(Some(Reason::NameTheBank)) =>
+        {
+            return Err(Error::new(why)
+                .help("give that bank's number as --sender, or give --position")
+                .exit(Exit::NotFound));
         }
         receipt => receipt?,
     };

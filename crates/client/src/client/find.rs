@@ -389,27 +389,20 @@ impl Client {
             Scope::InUse => (None, None),
             Scope::During(since, until) => (since, until),
         };
-        let ask = |several_legs| {
-            self.read(ids.len(), move |services| async move {
-                let request = api::GetTransfersRequest {
-                    several_legs,
-                    ids: ids.iter().copied().map(id_to_wire).collect(),
-                    own_only: sender == Some(Sender::Own),
-                    sender_bank: sender.and_then(Sender::to_wire),
-                    since,
-                    until,
-                    include_kept: matches!(scope, Scope::InUse),
-                    ..Default::default()
-                };
-                let answer = services.ledger.get_transfers(request).await?;
-                LookUp::from_wire(answer.view()).ok_or_else(Failure::bad_answer)
-            })
-        };
-        // A replica of 0.5.0 refuses the field, so it is set only once a replica has asked for it.
-        let mut answer = match ask(false).await {
-            Err(Error::Precondition(_)) if sender == Some(Sender::Own) => ask(true).await?,
-            answer => answer?,
-        };
+        let read = self.read(ids.len(), move |services| async move {
+            let request = api::GetTransfersRequest {
+                ids: ids.iter().copied().map(id_to_wire).collect(),
+                own_only: sender == Some(Sender::Own),
+                sender_bank: sender.and_then(Sender::to_wire),
+                since,
+                until,
+                include_kept: matches!(scope, Scope::InUse),
+                ..Default::default()
+            };
+            let answer = services.ledger.get_transfers(request).await?;
+            LookUp::from_wire(answer.view()).ok_or_else(Failure::bad_answer)
+        });
+        let mut answer = read.await?;
         // A replica of 0.6.0 adds the banks' transfers that the operator has repeated.
         if sender == Some(Sender::Operator) {
             answer.found.entries.retain(|it| it.sender_bank.is_none());

@@ -184,7 +184,8 @@ fn receipts_in(
         // The replica withholds a post's refusal because its hold is open, and no refused post frees its sender.
         if receipt.outcome == Outcome::InDoubt && transfers.get(index)?.may_leave_hold_open(None) {
             let first = Outcome::from_wire(repeat.first_outcome.as_known()?)?;
-            if first != Outcome::Accepted {
+            // Those two say that the ID was paid, or used by another transfer.
+            if !matches!(first, Outcome::Accepted | Outcome::DuplicateId) {
                 receipt.outcome = first;
                 receipt.earlier = true;
                 receipt.hold_may_be_open = true;

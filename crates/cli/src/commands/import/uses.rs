@@ -207,17 +207,16 @@ impl Uses {
     /// Why the replicas must be asked about a chain, if they must, and from when to search the archive.
     fn why_ask(&self, chain: &[Transfer]) -> Option<(Asking, u64)> {
         let seen = chain.iter().filter_map(|it| self.first_seen.get(&it.id));
-        if let Some(&first) = seen.min() {
-            return Some((Asking::Used, first));
+        let first = seen.min().copied();
+        let closes = chain.iter().any(|it| it.kind.hold_id().is_some());
+        match (closes, chain.iter().any(may_be_derived), first) {
+            // The other bank may have sent it before any use that has been seen.
+            (true, false, _) => Some((Asking::Closes, 0)),
+            (_, _, Some(first)) => Some((Asking::Used, first)),
+            // Nothing bounds the search for a derived ID, since the other bank's markers cannot be read.
+            (true, true, None) => Some((Asking::ClosesUnderDerivedId, self.window_start + 1)),
+            (false, _, None) => None,
         }
-        if chain.iter().all(|it| it.kind.hold_id().is_none()) {
-            return None;
-        }
-        // Nothing bounds the search for a derived ID, since the other bank's markers cannot be read.
-        Some(match chain.iter().any(may_be_derived) {
-            true => (Asking::ClosesUnderDerivedId, self.window_start + 1),
-            false => (Asking::Closes, 0),
-        })
     }
 
     /// Finds the uses of the IDs of `lines` that the ledger remembers, and those that the archive

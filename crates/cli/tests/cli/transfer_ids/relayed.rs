@@ -161,3 +161,67 @@ async fn a_banks_import_suspects_only_those_of_the_operators_payments_that_it_im
     run("bank-1", ",1,2,555,rent\n").assert_ok();
     run("bank-1", ",1,2,100,water\n").assert_fails(2, "resembles a paid line");
 }
+
+#[tokio::test]
+async fn an_import_of_posts_reports_what_any_other_sender_of_them_got() {
+    let cluster = at_level(6).await;
+    let senders = ["bank-1", "bank-2", "operator"];
+    for (first, second) in senders
+        .into_iter()
+        .flat_map(|it| senders.map(|other| (it, other)))
+    {
+        for is_refused in [true, false] {
+            let held = hold(1, 2, 5);
+            banks(&cluster)[0].pay(held.clone()).await.unwrap();
+            let file = format!("from,to,amount,kind,hold_id\n1,2,5,post,{}\n", held.id);
+            let flags = format!("--name {}", held.id);
+            let run = |holder| import(&cluster, holder, &flags, &file);
+            if is_refused {
+                while_frozen(&cluster, || run(first)).assert_fails(3, "void it");
+                run(second).assert_fails(3, "void it");
+            } else {
+                run(first).assert_ok();
+                assert!(run(second).assert_ok().contains("1 accepted earlier"));
+            }
+        }
+    }
+    assert_eq!(balance(&cluster, 2).await, 45);
+}
+
+#[tokio::test]
+async fn a_post_that_another_sender_paid_before_the_window_is_reported_as_paid() {
+    let cluster = at_level(6).await;
+    let held = hold(1, 2, 5);
+    banks(&cluster)[0].pay(held.clone()).await.unwrap();
+    let line = format!("post {} --sender 1 --id {}", held.id, new_transfer_id());
+    run_as(&cluster, "bank-2", &line).assert_ok();
+    forget(&cluster).await;
+    for holder in ["bank-1", "operator"] {
+        let said = run_as(&cluster, holder, &line).assert_ok();
+        assert!(said.starts_with("already posted"), "{said}");
+    }
+}
+
+#[tokio::test]
+async fn a_forgotten_refusal_is_in_doubt_until_it_is_asked_about_with_its_first_date() {
+    let cluster = at_level(6).await;
+    let id = Uuid::new_v4();
+    let undated = format!("pay --from 1 --to 2 --amount 5 --id {id}");
+    let named = format!("{undated} --original-date {}", now());
+    while_frozen(&cluster, || run_as(&cluster, "bank-1", &named)).assert_fails(3, "refused");
+    forget(&cluster).await;
+
+    run_as(&cluster, "bank-1", &undated).assert_fails(5, "ask again with its first date");
+    let file = format!(
+        "id,from,to,amount\n{id},1,2,5\n{},1,2,70\n",
+        new_transfer_id()
+    );
+    let ran = import(&cluster, "bank-1", "", &file).assert_fails(5, "line 2: undecided");
+    assert!(
+        ran.stdout
+            .contains("1 accepted, 0 accepted earlier, 0 refused, 1 undecided")
+    );
+
+    run_as(&cluster, "bank-1", &named).assert_fails(3, "refused");
+    assert_eq!(balance(&cluster, 2).await, 70);
+}

@@ -46,11 +46,6 @@ final class LookUp {
         (found, error) -> {
           if (error == null) {
             then.accept(found);
-          } else if (error instanceof MendlogException.Precondition
-              && asked.getOwnOnly()
-              && !asked.getSeveralLegs()) {
-            // A replica of 0.5.0 refuses this field, so it is set only once a replica has asked.
-            ask(asked.toBuilder().setSeveralLegs(true).build(), then);
           } else {
             result.completeExceptionally(error);
           }
