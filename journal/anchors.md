@@ -49,7 +49,7 @@ An older primary counts any peer that names its view as one that has not moved. 
 
 - One replica must reach a majority of the anchors. Before, each store had only to answer some replica.
 - A full or read-only store holds up a cold start, unless there are three anchors.
-- With three anchors and a silent store, a cold start takes five seconds longer. It then does without that store unasked, where 0.5.0 waited. So machines that were all rolled back can miss a payment that only that store has, until it answers.
+- With three anchors and a silent store, a cold start takes five seconds longer. It then does without that store unasked, where 0.5.0 waited. So machines that were all rolled back can miss a payment that only that store has, until it answers. That was [undone](every-store.md).
 - A cluster of one, or any stopped cluster, cannot change a store's URL without a plan.
 
 ## The details at level 6

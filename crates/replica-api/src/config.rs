@@ -132,7 +132,7 @@ pub struct ArchiveConfig {
     pub scratch: Option<Arc<dyn Scratch>>,
     /// Where this replica listens. It records that in the buckets, so that a restore can ask it.
     pub addresses: Option<Addresses>,
-    /// A third anchor, which holds no data. With it, a cold start can do without either store.
+    /// A third anchor, which holds no data. With it, one lost store leaves a majority of the anchors.
     pub anchor: Option<Arc<dyn Bucket>>,
 }
 

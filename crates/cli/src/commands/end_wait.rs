@@ -23,8 +23,8 @@ pub struct Anchor {
 enum AnchorCommand {
     /// Declare that an anchor is destroyed, and go on with the others
     ///
-    /// A start of the whole cluster needs most of the anchors, so with two, a lost one holds it up.
-    /// Such a start must keep half of them. A cluster that is serving may drop any. If the anchor is only
+    /// A start of the whole cluster needs every store and most of the anchors, so a lost store holds it up.
+    /// Such a start must keep half of the anchors. A cluster that is serving may drop any. If the anchor is only
     /// out of reach, payments that no other copy has are lost, and a plan that reads only that anchor
     /// makes a second ledger. If the bucket answers again, it is compared with the log and added anew.
     #[command(after_help = "\

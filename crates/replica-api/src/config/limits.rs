@@ -226,8 +226,8 @@ pub const IDLE_PROBE_PATIENCE: Duration = Duration::from_secs(1);
 /// The least time in which one replica of an idle ledger surveys every epoch of a bucket.
 pub const IDLE_SURVEY_ROUND: Duration = Duration::from_secs(3 * 3600);
 
-/// How long a cold start that has a majority of the anchors still waits for a silent store, which may
-/// hold payments that the disks lack.
+/// How long a cold start that has a majority of the anchors still waits for a silent store that they
+/// do not name. It waits for good for one that they do.
 pub const SILENT_STORE_WAIT: Duration = Duration::from_secs(5);
 
 /// How long the primary of a cold start waits before it gives way, if a peer reaches more anchors or other voters would do.

@@ -70,6 +70,28 @@ impl StartFacts {
         })
     }
 
+    /// Whether a store in the anchors' set has been compared with the log by no member. The set decides,
+    /// because the log and the settings of a machine that was rolled back may be older than the store.
+    pub(super) fn has_unheard_store(
+        &self,
+        register: &Register,
+        all: &[&Answers],
+        silent: &[Awaited],
+    ) -> bool {
+        let is_heard = |url: &String| {
+            let name = StoreName::of(url);
+            let name = name.as_str();
+            let mut answers = all.iter().copied().flatten();
+            // A recorded store is known by its ID too, so it may have answered at another URL.
+            let is_recorded = self.recorded.as_ref().is_some_and(|it| it.has(name, None));
+            register.anchor_at(url).is_some()
+                || answers.any(|it| it.0 == name && it.1.id().is_some())
+                || is_recorded && silent.iter().all(|it| it.name != name)
+        };
+        let anchors = register.anchors();
+        (anchors.iter()).any(|it| it.is_store && !it.urls.iter().any(is_heard))
+    }
+
     /// Compares the machines of the view's `members`, or else their addresses, with those that the anchors list.
     pub(super) fn machines_of(&self, cx: &Context, members: ReplicaSet) -> Machines {
         let record = self.anchors.own_record();

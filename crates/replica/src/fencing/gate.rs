@@ -55,6 +55,9 @@ pub(super) struct Evidence {
     pub has_silent_store: bool,
     /// Whether such a store has had its time to answer.
     pub has_waited: bool,
+    /// Whether a store that the anchors name has been neither compared with the log nor declared lost.
+    /// It has taken uploads, so it may hold payments that every other anchor and every disk lacks.
+    pub has_unheard_store: bool,
     /// Whether the log records a store, and so shows that the ledger has anchors.
     pub expects_anchors: bool,
     /// Whether one of the stores that the log records is among the anchors that count.
@@ -134,14 +137,14 @@ fn doubt(it: &Evidence) -> Option<Doubt> {
         return Some(Doubt::Renamed);
     }
     let is_outdated = it.is_level_5 && (it.machines == Machines::Unlisted || it.has_level_5_move);
-    // At level 5 a store may have been added without the anchors, so a majority excuses none.
+    // Only a store that the anchors do not name is excused. At level 5 a store may have been added
+    // without them, so none is.
     let excuses_silence = it.anchors == Anchors::Majority && it.has_waited && !it.is_level_5;
     match it.anchors {
         Anchors::Majority if it.machines == Machines::Others => Some(Doubt::OtherMachines),
         Anchors::TooFew => Some(Doubt::Silence),
-        _ if it.has_suspect_store || it.has_silent_store && !excuses_silence => {
-            Some(Doubt::Silence)
-        }
+        _ if it.has_suspect_store || it.has_unheard_store => Some(Doubt::Silence),
+        _ if it.has_silent_store && !excuses_silence => Some(Doubt::Silence),
         Anchors::Unused if it.expects_anchors && !it.has_stores => Some(Doubt::Silence),
         Anchors::Unused if it.expects_anchors => Some(Doubt::Unanchored),
         // The anchors in the settings may be ones that the ledger has since left.
@@ -180,9 +183,9 @@ mod tests {
 
     /// Every value of [`Evidence`], but for the successor's number.
     fn every_input() -> impl Iterator<Item = Evidence> {
-        (0..27usize << 14).map(|number| {
+        (0..27usize << 15).map(|number| {
             let bit = |nth: usize| number >> nth & 1 == 1;
-            let digit = |nth: u32| (number >> 14) / 3usize.pow(nth) % 3;
+            let digit = |nth: u32| (number >> 15) / 3usize.pow(nth) % 3;
             Evidence {
                 origin: [Origin::NoView, Origin::Running, Origin::ColdStart][digit(0)],
                 anchors: [Anchors::Unused, Anchors::TooFew, Anchors::Majority][digit(1)],
@@ -201,6 +204,7 @@ mod tests {
                 has_level_5_move: bit(11),
                 may_lead: bit(12),
                 is_recorded: bit(13),
+                has_unheard_store: bit(14),
             }
         })
     }
@@ -229,6 +233,7 @@ mod tests {
     fn a_cold_start_is_let_in_only_with_all_its_evidence() {
         for it in cold_starts().filter(is_let_in) {
             assert!(it.is_formed && it.may_lead && it.keeps_names && !it.has_suspect_store);
+            assert!(!it.has_unheard_store);
             assert!(it.has_recorded_store || !it.expects_anchors);
             if it.has_silent_store {
                 assert!(it.anchors == Anchors::Majority && it.has_waited && !it.is_level_5);
@@ -240,10 +245,10 @@ mod tests {
     }
 
     #[test]
-    fn right_machines_with_a_majority_of_anchors_or_with_no_archive_need_no_operator() {
+    fn right_machines_with_their_stores_and_most_anchors_or_with_no_archive_need_no_operator() {
         let is_right = |it: &Evidence| {
             let is_sound = it.successor.is_none() && !it.is_contradicted && !it.has_suspect_store;
-            is_sound && it.is_formed && it.may_lead && it.keeps_names
+            is_sound && it.is_formed && it.may_lead && it.keeps_names && !it.has_unheard_store
         };
         for it in cold_starts().filter(is_right) {
             let is_anchored = it.anchors == Anchors::Majority && it.has_recorded_store;
@@ -260,7 +265,8 @@ mod tests {
 
     #[test]
     fn losing_an_answer_never_lets_a_start_in() {
-        let losses: [fn(&mut Evidence); 4] = [
+        let losses: [fn(&mut Evidence); 5] = [
+            |it| it.has_unheard_store = true,
             |it| it.anchors = Anchors::TooFew,
             |it| it.has_silent_store = true,
             |it| it.has_recorded_store = false,

@@ -94,6 +94,7 @@ const NO_EVIDENCE: Evidence = Evidence {
     has_suspect_store: false,
     has_silent_store: true,
     has_waited: false,
+    has_unheard_store: true,
     expects_anchors: true,
     has_recorded_store: false,
     has_stores: true,
@@ -318,6 +319,7 @@ impl Start {
         silent.extend(recorded.map_or(Vec::new(), |it| {
             stores::awaited(&answers, it, &facts.anchors.lost)
         }));
+        let has_unheard_store = facts.has_unheard_store(&register, &answers, &silent);
 
         // A minority may have been started without the archive, or may not know of a halt.
         let is_formed = recorded.is_some() && cx.members.is_majority(members.with(cx.me));
@@ -347,6 +349,7 @@ impl Start {
             has_suspect_store,
             has_silent_store: !silent.is_empty(),
             has_waited: has_been_formed(cx, SILENT_STORE_WAIT),
+            has_unheard_store,
             expects_anchors: recorded.is_none_or(|it| !it.stores.is_empty()),
             has_recorded_store: facts.has_recorded_store(&register),
             has_stores: facts.anchors.has_stores(),
@@ -358,7 +361,7 @@ impl Start {
             is_recorded,
         });
 
-        // A silent store that a majority of the anchors will excuse is no matter for the operator.
+        // A silent store is no matter for the operator while it may yet answer, or be excused.
         let will_pass = facts.standing_of(&register) == Anchors::Majority
             && cx.levels.in_force() >= Level::V6
             && !has_been_formed(cx, SILENT_STORE_WAIT);

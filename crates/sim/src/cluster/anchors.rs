@@ -129,14 +129,8 @@ impl Cluster {
             |it: &&Arc<SimulatedBucket>| it.has_garbled_record() || it.service().is_faulty();
         let faulty = Vec::from_iter(all.filter(is_faulty));
         let mut levels = self.running().iter().map(|it| self.status(it.0).level);
-        // A start also needs a store that the log records, and one that has been down all along is none.
-        let names = world.recorded_stores();
-        let mut recorded = world
-            .buckets
-            .iter()
-            .filter(|it| names.contains(&StoreName::of(&it.name)))
-            .peekable();
-        let lacks_store = recorded.peek().is_some() && recorded.all(|it| is_faulty(&it));
+        // A start can do without the third anchor, but not without a store.
+        let lacks_store = world.buckets.iter().any(|it| is_faulty(&it));
         let has_spare =
             world.anchors().len() == 3 && levels.all(|it| it >= Level::V6) && !lacks_store;
         if faulty.len() <= usize::from(has_spare) {

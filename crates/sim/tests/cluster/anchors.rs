@@ -75,9 +75,10 @@ fn fence(cluster: &Cluster, anchors: [usize; 2]) {
 }
 
 #[test]
-fn with_three_anchors_a_start_with_a_site_and_any_one_anchor_down_needs_no_operator() {
-    for nth in 0..3 {
-        for fault in FAULTS {
+fn with_three_anchors_a_start_with_a_site_down_needs_no_operator_if_each_stores_log_can_be_read() {
+    let readable = [FAULTS[1], FAULTS[4], FAULTS[5]];
+    for (nth, faults) in [(0, &readable[..]), (1, &readable), (2, &FAULTS)] {
+        for fault in faults {
             let mut cluster = three();
             let paid = cluster.forbid_last_resorts().commit(transfer(1, 2, 9));
             fault(&anchor(cluster.crash(ALL), nth));
@@ -86,6 +87,25 @@ fn with_three_anchors_a_start_with_a_site_and_any_one_anchor_down_needs_no_opera
                 .start([A, B, C, D])
                 .assert_serves()
                 .assert_holds(paid);
+        }
+    }
+}
+
+#[test]
+fn with_three_anchors_a_start_with_a_site_and_its_store_down_takes_one_command() {
+    for nth in 0..2 {
+        for fault in [FAULTS[0], FAULTS[2], FAULTS[3]] {
+            let mut cluster = three();
+            let paid = cluster.forbid_last_resorts().commit(transfer(1, 2, 9));
+            fault(&anchor(cluster.crash(ALL), nth));
+
+            cluster.start([A, B, C, D]).drop_awaited_anchor();
+
+            cluster.assert_serves().assert_holds(paid);
+            cluster.reboot([A, B, C, D]).assert_serves();
+            anchor(&cluster, nth).heal();
+            cluster.start(ALL).run_for(seconds(30));
+            assert_eq!(cluster.world.anchors(), THREE);
         }
     }
 }
@@ -210,8 +230,8 @@ fn a_running_cluster_gives_a_lost_anchor_of_three_a_new_id() {
 
             assert_eq!(cluster.world.anchors(), THREE);
             assert!(!record(&cluster).anchors.contains(&before[nth]));
-            FAULTS[0](&anchor(&cluster, (nth + 1) % 3));
-            cluster.reboot(ALL).assert_serves();
+            FAULTS[1](&anchor(cluster.crash(ALL), (nth + 1) % 3));
+            cluster.start(ALL).assert_serves();
         }
     }
 }
@@ -323,6 +343,37 @@ fn a_store_that_fails_briefly_is_heard_although_the_other_two_anchors_are_a_majo
     assert_eq!(cluster.world.truth.commit_position(), before);
 }
 
+/// Bug K201.
+#[test]
+fn old_disks_never_pay_without_a_silent_store_although_the_other_two_anchors_are_a_majority() {
+    for is_in_settings in [true, false] {
+        let mut cluster = with_old_disks(3);
+        let store = cluster.bucket(1).clone();
+        if is_in_settings {
+            FAULTS[0](&store);
+        } else {
+            cluster.world.buckets[1] = SimulatedBucket::new(5, 0).into();
+        }
+        let before = cluster.world.truth.commit_position();
+
+        cluster.start(ALL).run_for(seconds(60));
+
+        cluster.assert_waits(WaitKind::Store);
+        store.heal();
+        cluster.crash(ALL).world.buckets[1] = store;
+        cluster.start(ALL).assert_waits(WaitKind::OldDisks);
+        assert_eq!(cluster.world.truth.commit_position(), before);
+    }
+}
+
+#[test]
+fn a_new_store_that_has_never_answered_holds_up_no_start() {
+    let mut cluster = with_anchors(1, Level::NEWEST);
+    FAULTS[0](&cluster.crash(ALL).add_bucket().bucket(1));
+
+    cluster.start(ALL).assert_serves();
+}
+
 #[test]
 fn a_slow_store_is_heard_although_the_other_two_anchors_are_a_majority() {
     let mut cluster = with_old_disks(3);
@@ -345,10 +396,7 @@ fn a_store_that_a_start_did_without_halts_the_cluster_if_it_returns_with_more() 
     for count in [2, 3] {
         let mut cluster = with_old_disks(count);
         FAULTS[0](&cluster.bucket(1));
-        cluster.start(ALL);
-        if count == 2 {
-            cluster.drop_awaited_anchor();
-        }
+        cluster.start(ALL).drop_awaited_anchor();
         cluster.commit(transfer(2, 1, 9));
 
         cluster.bucket(1).heal();
