@@ -58,8 +58,8 @@ impl WatermarkWriter {
     pub async fn keep(self, replica: Handle) {
         let mut watermarks = replica.watermarks();
         loop {
-            let watermark = *watermarks.borrow_and_update();
-            let mut write = pin!(self.write(watermark));
+            watermarks.mark_unchanged();
+            let mut write = pin!(self.write(&replica));
             let failure = loop {
                 match tokio::time::timeout(HANG_TIMEOUT, &mut write).await {
                     Ok(result) => break result.err(),
@@ -76,20 +76,19 @@ impl WatermarkWriter {
 
     /// Writes the watermark of a replica that is about to exit.
     pub async fn finish(&self, replica: &Handle) {
-        let watermark = *replica.watermarks().borrow();
-        if let Ok(Err(error)) = tokio::time::timeout(EXIT_TIMEOUT, self.write(watermark)).await {
+        if let Ok(Err(error)) = tokio::time::timeout(EXIT_TIMEOUT, self.write(replica)).await {
             tracing::warn!(%error, "cannot write the watermark");
         }
     }
 
-    async fn write(&self, watermark: Option<Watermark>) -> io::Result<()> {
-        let Some(watermark) = watermark else {
-            return Ok(());
-        };
+    async fn write(&self, replica: &Handle) -> io::Result<()> {
+        let watermarks = replica.watermarks();
         let slots = self.0.clone();
         let write = move || {
             let mut slots = slots.lock().expect("no writer panics");
-            let result = slots.write(watermark);
+            // Read it under the lock, or a write that began before the exit's could put an older one back.
+            let watermark = *watermarks.borrow();
+            let result = watermark.map_or(Ok(()), |it| slots.write(it));
             result.map_err(|it| io::Error::other(format!("{}: {it}", slots.path.display())))
         };
         tokio::task::spawn_blocking(write).await?

@@ -74,6 +74,28 @@ fn old_disks_that_start_before_the_holders_wait_for_them() {
     assert_eq!(cluster.status(A).warnings, [""; 0]);
 }
 
+/// Bug K110. The simulator keeps each watermark as it is at an exit, as a clean stop does.
+#[test]
+fn the_backups_watermarks_have_a_payment_as_soon_as_it_is_answered() {
+    for absent in 0..5 {
+        let mut cluster = running();
+        let old = ALL.map(|it| cluster.disk_image(it));
+        let primary = cluster.primary();
+        let mut backups = Vec::from_iter(cluster.all_but([primary]));
+        backups.remove(absent);
+        let paid = cluster.commit(transfer(1, 2, 100));
+        cluster.crash(ALL);
+        for &backup in &backups {
+            cluster.roll_back(backup, &old[backup as usize]);
+        }
+
+        cluster.start(backups.clone());
+
+        assert_objects(&mut cluster, backups[0], "no disk in touch has");
+        cluster.start(ALL).assert_serves().assert_holds(paid);
+    }
+}
+
 #[test]
 fn the_watermark_of_a_machine_with_an_empty_disk_counts_even_once_it_is_down() {
     let mut cluster = running();

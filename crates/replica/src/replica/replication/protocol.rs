@@ -115,8 +115,9 @@ impl Replication {
                 checkpoints: support.apply.checkpoints(),
                 archiver: support.upkeep.archiver(),
             };
+            let recording = self.commit_recorder.commit(&self.log);
             self.watermarks
-                .advance(cx, support.fencing.divergence_mut(), own);
+                .advance(cx, support.fencing.divergence_mut(), own, recording);
         }
     }
 

@@ -175,9 +175,18 @@ impl Watermarks {
         self.note.on_written(cx, result);
     }
 
-    /// Raises the watermark to the commit point. Call it only while the replica is caught up in a
-    /// cleared view, and a majority has recorded that point.
-    pub fn advance(&mut self, cx: &mut Context, divergence: &mut Divergence, own: OwnLog) {
+    /// Raises the watermark to `recording`, the commit point that this replica has been asked to record.
+    /// A payment is answered once a majority has recorded it, which a backup may hear only a heartbeat later.
+    ///
+    /// Call it only while the replica is caught up in a cleared view, and a majority has recorded all
+    /// that it has applied.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        divergence: &mut Divergence,
+        own: OwnLog,
+        recording: Head,
+    ) {
         let Some(founding) = cx.founding.filter(|_| self.own != WatermarkFile::NotKept) else {
             return;
         };
@@ -202,7 +211,7 @@ impl Watermarks {
         self.is_compared = true;
         self.own = WatermarkFile::Kept(Some(Watermark {
             founding,
-            head,
+            head: head.max(recording),
             lost,
             roster: cx.roster,
         }));
