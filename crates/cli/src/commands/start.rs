@@ -6,6 +6,7 @@ mod known_cas;
 mod name_file;
 pub mod peers;
 mod settings_notes;
+mod store_directories;
 
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStringExt;
@@ -19,8 +20,8 @@ use mendlog_archive::Bucket;
 use mendlog_base::Level;
 use mendlog_replica::{ArchiveConfig, Cluster, Config, Machine, StopReason, WatermarkFile};
 use mendlog_server::{
-    ARCHIVE_URLS_FILE, IfAbsent, KeyPlace, Options, ReceiptKeyFile, ScratchDirectory, Security,
-    Server, StartError, TlsFiles, WATERMARK_PATH_FILE,
+    ARCHIVE_URLS_FILE, ArchiveUrl, IfAbsent, KeyPlace, Options, ReceiptKeyFile, ScratchDirectory,
+    Security, Server, StartError, TlsFiles, WATERMARK_PATH_FILE,
 };
 
 use crate::archive::{ArchiveFlags, find_foreign_store, open_bucket};
@@ -71,8 +72,8 @@ pub struct Args {
     bank_metrics: bool,
     #[command(flatten)]
     archive: ArchiveFlags,
-    /// A third anchor: a small bucket that holds no data, in none of the stores' sites. With it, the whole
-    /// cluster can start while either store is down. It needs two stores, and has the same form of URL
+    /// A third anchor: a small bucket that holds no data, in none of the stores' sites. With it, one lost
+    /// store leaves a majority of the anchors, for a start or a restore. It needs two stores, and has the same form of URL
     #[arg(
         long,
         value_name = "URL",
@@ -168,7 +169,8 @@ pub async fn run(args: Args) -> Result {
 }
 
 async fn run_replica(args: Args) -> Result<Ending> {
-    let mut options = args.options()?;
+    let new_stores = args.new_stores()?;
+    let mut options = args.options(&new_stores)?;
     args.require_archive()?;
     let founding_file = args.founding_file()?;
     options.config.expected_founding = founding_file.as_ref().and_then(FoundingFile::expected);
@@ -237,6 +239,7 @@ async fn run_replica(args: Args) -> Result<Ending> {
     let io = server.io().to_string();
     tracing::info!(cluster = cluster.name, replica, %listen, http, tls, version, boot_id, io, "started");
 
+    store_directories::create(new_stores);
     let urls = args.archive.note().map(String::into_bytes);
     let watermark_path = watermark_path.map(|it| it.into_os_string().into_vec());
     for (name, contents) in [
@@ -336,7 +339,17 @@ impl Args {
             .transpose()
     }
 
-    fn archive(&self) -> Result<ArchiveConfig> {
+    /// The stores whose directories this replica may create.
+    fn new_stores(&self) -> Result<Vec<ArchiveUrl>> {
+        let may_found = || {
+            Ok(self
+                .founding_file()?
+                .is_some_and(|it| it.expected().is_none()))
+        };
+        store_directories::new_stores(self.archive.urls()?, &self.member.data, may_found)
+    }
+
+    fn archive(&self, new_stores: &[ArchiveUrl]) -> Result<ArchiveConfig> {
         let data = std::path::absolute(&self.member.data)?;
         let anchor = self.archive.third_anchor(self.anchor.as_deref())?;
         for url in self.archive.urls()?.iter().chain(&anchor) {
@@ -348,8 +361,17 @@ impl Args {
                 .exit(Exit::Usage));
             }
         }
+        let open = |url: &ArchiveUrl| match new_stores.contains(url) {
+            true => open_bucket(url, IfAbsent::Create),
+            false => open_bucket(url, IfAbsent::Fail),
+        };
         Ok(ArchiveConfig {
-            buckets: self.archive.open(IfAbsent::Create)?,
+            buckets: self
+                .archive
+                .urls()?
+                .iter()
+                .map(open)
+                .collect::<Result<_>>()?,
             anchor: anchor
                 .map(|it| open_bucket(&it, IfAbsent::Create))
                 .transpose()?,
@@ -381,7 +403,7 @@ impl Args {
         mendlog_base::Hash::of(&[peers, ca.unwrap_or_default()].concat()).short()
     }
 
-    fn options(&self) -> Result<Options> {
+    fn options(&self, new_stores: &[ArchiveUrl]) -> Result<Options> {
         let cluster = self.member.cluster_of(self.peers.seats(), "--peers")?;
         let me = self.member.id();
         let peers = self.peers.book(me)?;
@@ -410,7 +432,7 @@ impl Args {
                     first_unsettled_cycles: self.first_start.first_unsettled_cycles,
                     ..self.tuning.tuning()?
                 },
-                archive: self.archive()?,
+                archive: self.archive(new_stores)?,
                 key_seed: mendlog_ledger::KeySeed(rand::random()),
                 uptime: None,
                 hash_seed: mendlog_replica::HashSeed(rand::random()),

@@ -79,6 +79,19 @@ async fn with_no_archive_a_clusters_copy_stops_and_the_cluster_pays() {
     pay(original.start([0])).await;
 }
 
+/// What closes K11 and K13 for machines that have state directories, even new ones.
+#[tokio::test]
+async fn new_machines_stop_on_the_disks_of_a_cluster_that_has_run_elsewhere() {
+    let mut other = bound(3).await;
+    other.stop(0..3);
+    let new = with_state_directories(Cluster::unformatted(3, &[]));
+
+    for member in 0..3 {
+        copy_directory(&other.data(member), &new.data(member));
+        assert_stops(&new, member).await;
+    }
+}
+
 #[tokio::test]
 async fn copies_of_two_members_form_no_second_majority() {
     let mut near = bound(6).await;

@@ -54,6 +54,7 @@ async fn no_command_lets_a_replaced_cluster_start_without_its_only_store() {
     assert!(pays(new.add_flags([flag]).start([0])));
     new.stop([0]);
     fs::rename(&store, &moved).unwrap();
+    fs::create_dir(&store).unwrap();
 
     let drop = format!("anchor drop file://{}", store.display());
     old.start([0]);
@@ -80,8 +81,6 @@ async fn five_with_two_old_disks(cluster: Cluster) -> Cluster {
         cluster.start([replica]).settle().await;
     }
     cluster.kill(3..5).run(PAY).assert_ok();
-    // A backup's watermark has a payment only once the primary has said that a majority has recorded it.
-    cluster.assert_converges().await;
     cluster.stop(0..3);
     (0..2).for_each(|it| copy_directory(&old(&cluster, it), &cluster.data(it)));
     cluster

@@ -10,6 +10,46 @@ use crate::cluster::{Cluster, Ran, eventually, host, mendlog};
 use crate::load::{open_accounts, pay_all};
 use crate::s3::{ACCESS_KEY, SECRET_KEY, files_under};
 
+/// Bug S670.
+#[tokio::test]
+async fn a_store_whose_directory_has_gone_is_not_made_again_by_a_restart() {
+    let mut cluster = Cluster::formatted(3);
+    let [store, aside] = ["store", "aside"].map(|it| cluster.root().join(it));
+    cluster.add_flags([format!("--archive=file://{}", store.display())]);
+    cluster.start(0..3).settle().await;
+    eventually(async || {
+        let has_noted = |it| {
+            cluster
+                .data(it)
+                .join(mendlog_server::ARCHIVE_URLS_FILE)
+                .exists()
+        };
+        (0..3).all(has_noted).then_some(()).ok_or("no note".into())
+    })
+    .await;
+    fs::rename(&store, &aside).unwrap();
+
+    fs::remove_dir_all(cluster.stop([0]).data(0)).unwrap();
+    for replica in 0..3 {
+        cluster.stop([replica]).start([replica]);
+        eventually(async || {
+            let status = format!("{:?}", cluster.replica(replica).status().await);
+            let is_serving = cluster
+                .client_of(replica)
+                .account(AccountId(1))
+                .await
+                .is_ok();
+            let is_reported = status.contains("the directory does not exist");
+            (is_serving && is_reported).then_some(()).ok_or(status)
+        })
+        .await;
+    }
+
+    assert!(!store.exists());
+    fs::rename(&aside, &store).unwrap();
+    cluster.run("status --wait 60s").assert_ok();
+}
+
 #[tokio::test]
 async fn dropping_a_store_first_mends_the_one_that_stays() {
     let mut cluster = Cluster::formatted_with(1, &["--geometry=tiny"]);

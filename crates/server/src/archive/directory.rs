@@ -191,7 +191,9 @@ impl Files {
             Ok(_) => Err(ErrorKind::NotADirectory.into()),
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
             Err(_) if self.may_create_root.load(Ordering::Relaxed) => Ok(false),
-            Err(_) => Err(io::Error::other("the directory does not exist")),
+            Err(_) => Err(io::Error::other(
+                "the directory does not exist; mount it, or create it if it is to be an empty store",
+            )),
         }
     }
 
