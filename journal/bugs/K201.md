@@ -13,6 +13,6 @@ After five seconds the cluster paid, at positions that were already used. It hal
 [The design](../every-store.md) has the other options.
 
 **Test.** `old_disks_never_pay_without_a_silent_store_although_the_other_two_anchors_are_a_majority`. The test that demanded a start with any one anchor down demanded this bug. It is now
-`with_three_anchors_a_start_with_a_site_down_needs_no_operator_if_each_stores_log_can_be_read` and `with_three_anchors_a_start_with_a_site_and_its_store_down_takes_one_command`.
+`with_three_anchors_a_start_with_a_site_down_needs_no_operator_if_each_stores_log_can_be_read` and `with_three_anchors_a_start_with_a_site_and_its_store_down_takes_one_command`, and on real processes `with_a_third_anchor_a_start_needs_the_operator_only_if_a_store_is_destroyed`.
 
 **Cost.** After a power cut with a store down, nothing is paid until the store returns or the operator runs `mendlog anchor drop`. A running cluster is not affected.

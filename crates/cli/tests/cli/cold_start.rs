@@ -98,6 +98,7 @@ async fn a_cold_start_waits_for_a_sole_store_that_is_unmounted_until_it_is_back(
     let mut cluster = stopped().await;
     let [store, away] = ["store", "away"].map(|it| cluster.root().join(it));
     fs::rename(&store, &away).unwrap();
+    fs::create_dir(&store).unwrap();
 
     let wait = assert_waits(cluster.start(0..3), "store").await;
 
@@ -148,14 +149,19 @@ async fn with_two_anchors_a_start_goes_on_without_one_only_at_the_operators_word
 }
 
 #[tokio::test]
-async fn with_a_third_anchor_a_start_needs_no_operator_although_any_one_is_destroyed() {
+async fn with_a_third_anchor_a_start_needs_the_operator_only_if_a_store_is_destroyed() {
     for name in ["store", "more", "third"] {
         let mut cluster = stopped_with_two_stores(true).await;
         let path = cluster.root().join(name);
         fs::remove_dir_all(&path).unwrap();
         fs::write(path, "").unwrap();
 
-        cluster.start(0..3).run(PAY).assert_ok();
+        cluster.start(0..3);
+
+        if name != "third" {
+            run_named_command(&cluster, &assert_waits(&cluster, "store").await);
+        }
+        cluster.run(PAY).assert_ok();
     }
 }
 
