@@ -16,3 +16,13 @@ A recovery is proven if a cold start could have chosen the same log. One limit r
 **Sparing the banks after a restore that loses nothing.** Such a restore still leaves the ledger closed, which makes the banks' old transfers wait. So the command prints one `limits set` that marks them all.
 The first idea was to mark every bank that had reconciled with the parent incarnation. That is wrong if the parent was a proven recovery, which no bank reconciles with. So the plan follows the stored plans back to the last one that
 left the ledger closed. If one of them is lost, it stops there, and marks fewer banks.
+
+## The upgrade from the real 0.6.0
+
+`upgrade.sh` had one whole run, with `CUTS=1 TLS=1 ARCHIVE=1 RATE=1000 DURATION=260`, a debug build from before most of level 7's rules, and two cores for seven replicas and the load.
+The cluster rolled forward, back and forward again, was raised, and lost all power five times. Each time it served with no step but a start, and the longest pause was 5 s. 0.6.0 then refused the directory, and changed nothing.
+
+**The run failed.** 17 of the checker's 18 verdicts held, and *convergent* did not. After the load, the checker looks up old transfers at every replica at once. Five of those calls got `UNAVAILABLE` after 4 s, since "the read of the archive has not finished".
+No answer was wrong. Too few cores may be the cause, but that has not been shown. The next step is the same run on more cores, and with 0.6.0 alone as a control.
+
+Two earlier attempts ended early. In one, 0.6.0 refused the set-up's limit for a bank with no account, which 0.5.0 had allowed. The other was stopped, because its 170 s of load would not have covered three rounds.
