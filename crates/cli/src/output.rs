@@ -82,10 +82,17 @@ impl Format {
         }
         let lines = values
             .iter()
-            .map(serde_json::to_string)
+            .map(json_line)
             .collect::<serde_json::Result<Vec<_>>>()?;
         Ok(lines.join("\n"))
     }
+}
+
+/// Formats a value as JSON that is safe to write to a terminal. JSON itself escapes only the controls below
+/// U+0020. The others can occur only within a string, so escaping them changes no value.
+fn json_line<T: Serialize>(value: &T) -> serde_json::Result<String> {
+    let json = serde_json::to_string(value)?;
+    Ok(escape(&json, |c| format!("\\u{:04x}", u32::from(c))))
 }
 
 /// Prints a line. Unlike `println!`, this exits quietly instead of panicking if the pipe is closed.
@@ -253,17 +260,23 @@ pub fn reference(transfer: &Transfer) -> String {
 
 /// Another bank's text, with the characters escaped that could change a terminal's layout.
 pub fn printable(text: &str) -> String {
-    let printable = |c: char| {
+    escape(text, |c| c.escape_default().to_string())
+}
+
+/// Replaces each character that could change a terminal's layout with what `spell` gives for it.
+fn escape(text: &str, spell: fn(char) -> String) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for c in text.chars() {
         // These are Unicode's line and paragraph separators, and its controls for the direction of
         // text.
         let changes_layout = matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
         if c.is_control() || changes_layout {
-            c.escape_default().to_string()
+            escaped += &spell(c);
         } else {
-            c.to_string()
+            escaped.push(c);
         }
-    };
-    text.chars().map(printable).collect()
+    }
+    escaped
 }
 
 /// Creates a directory and any missing parents, so that they survive a power cut. `mode` gives
@@ -300,4 +313,18 @@ pub fn replace_file(path: &Path, text: &str, mode: u32) -> Result {
         Ok(flush_name(&path)?)
     };
     write().context(format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn json_escapes_what_the_plain_output_escapes_and_keeps_its_value() {
+        let every = String::from_iter('\0'..=char::MAX);
+        let format = Format { json: true };
+        let json = format.text(&[&every], |_| String::new()).unwrap();
+        assert!(printable(&json) == json, "a control code is not escaped");
+        assert!(serde_json::from_str::<String>(&json).unwrap() == every);
+    }
 }
