@@ -37,6 +37,11 @@ impl IdSpace {
         self.free_bytes = free_bytes;
     }
 
+    /// The free space on this replica's disk, when it was last measured.
+    pub fn free_bytes(&self) -> Option<u64> {
+        self.free_bytes
+    }
+
     /// Returns `None` below level 3, where banks' entries are not counted. Every replica holds the
     /// whole window, so the lowest of their capacities applies.
     pub fn window_room(

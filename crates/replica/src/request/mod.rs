@@ -17,6 +17,7 @@ mod batch_timer;
 mod congestion;
 mod denial_freshness;
 pub(crate) mod denial_guard;
+mod disk_shares;
 mod division_note;
 mod fair_queue;
 mod fence;

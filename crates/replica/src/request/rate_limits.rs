@@ -1,6 +1,6 @@
 //! The primary's enforcement of each bank's rate limits: transfers, refused transfers, repeated old
 //! transfer IDs and bytes of attachments a second, and new client IDs an hour. It also refuses a
-//! bank that has used its share of the ID window.
+//! bank that has used its share of the ID window or of the disk.
 //!
 //! The limits are replicated, but the token buckets that enforce them are not. A request that is
 //! over a limit is refused before it is logged, so it uses no disk and changes no state, and the
@@ -17,6 +17,7 @@ use mendlog_replica_api::context::Context;
 use mendlog_state::StateMachine;
 
 use super::IdSpace;
+use super::disk_shares::{DiskShares, Unarchived};
 use crate::Rejection;
 
 /// The period of the limit on transfers. A token bucket holds one period's allowance, which a bank
@@ -39,6 +40,7 @@ pub(super) struct RateLimits {
     sampler: Option<Hasher<1>>,
     /// How many requests have been sampled.
     sampled: u64,
+    disk: DiskShares,
 }
 
 /// Why a request may not be logged now.
@@ -58,6 +60,7 @@ struct BankRates {
     refusals: TokenBucket<Instant>,
     new_clients: TokenBucket<Instant>,
     clients: RecentClients,
+    unarchived: Unarchived,
 }
 
 impl RateLimits {
@@ -84,7 +87,12 @@ impl RateLimits {
                 may_have_run: !state_machine.has_never_run(id),
             });
         }
-        let (Caller::Bank(bank), Some(state_machine)) = (id.caller, state_machine) else {
+        let Some(state_machine) = state_machine else {
+            return Ok(0);
+        };
+        self.disk.refresh(cx, state_machine, id_space.free_bytes());
+        let Caller::Bank(bank) = id.caller else {
+            self.disk.charge(None, request);
             return Ok(0);
         };
         let limits = state_machine.limits();
@@ -133,8 +141,11 @@ impl RateLimits {
             rates.attachments.allows(byte_rate, message_bytes)
         };
 
-        let rejection = if room.is_some_and(|room| !room.admits(bank)) {
+        let in_window = || room.as_ref().map_or(0, |room| room.entries_of(bank));
+        let rejection = if room.as_ref().is_some_and(|room| !room.admits(bank)) {
             Rejection::IdWindowFull
+        } else if !self.disk.admits(&mut rates.unarchived, in_window) {
+            Rejection::DisksFull
         } else if is_new_client && !rates.new_clients.allows(client_rate, 1) {
             Rejection::NewClientLimit
         } else if !rates.transfers.allows(transfer_rate, transfers)
@@ -150,6 +161,7 @@ impl RateLimits {
             rates.attachments.take(message_bytes);
             rates.new_clients.take(is_new_client.into());
             rates.clients.insert(id.client);
+            self.disk.charge(Some(&mut rates.unarchived), request);
             return Ok(id_reads);
         };
         Err(OverLimit {

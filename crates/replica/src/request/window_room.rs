@@ -127,7 +127,8 @@ impl<'a> WindowRoom<'a> {
         Division { free, by_bank }
     }
 
-    fn entries_of(&self, bank: BankId) -> u64 {
+    /// How many of the window's entries `bank` has sent.
+    pub fn entries_of(&self, bank: BankId) -> u64 {
         self.used.by_bank.get(&bank).copied().unwrap_or(0)
     }
 

@@ -937,3 +937,26 @@ fn ten_banks_expiries_stop_no_payment_while_the_flushes_are_behind() {
 fn seventy_banks_expiries_stop_no_payment_while_the_flushes_are_behind() {
     pay_beside_backlogs(20..90, 10_000);
 }
+
+#[test]
+fn a_bank_that_floods_the_disks_is_refused_while_the_others_still_have_room() {
+    let mut cluster = with_two_banks(six());
+    let reserve = cluster.world.setup.tuning.reserve_bytes;
+    // The disks are small from the start of the view.
+    cluster.stop(ALL).leave_room(ALL, reserve + (24 << 20));
+    cluster.start(ALL).assert_serves();
+
+    let mut floods = || {
+        cluster.run_for(millis(500));
+        pay(&mut cluster, 1, 1, 1000).is_ok()
+    };
+    let admitted = (0..1000).take_while(|_| floods()).count();
+    assert!((100..1000).contains(&admitted), "{admitted}");
+
+    cluster.run_for(seconds(10));
+    assert_eq!(pay(&mut cluster, 1, 1, 1), Err(Rejection::DisksFull));
+    for _ in 0..20 {
+        pay(&mut cluster, 2, 1, 100).expect("the other bank has room");
+    }
+    cluster.assert_guarantees_hold();
+}

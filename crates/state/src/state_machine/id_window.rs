@@ -51,6 +51,11 @@ impl StateMachine {
         counts
     }
 
+    /// How many epochs have ended, as of the last flush. This does no I/O.
+    pub fn ended_epochs(&self) -> u32 {
+        self.catalog().epochs.len() as u32
+    }
+
     /// Returns what the ID index's runs cost, as of the last flush. It does not block.
     pub fn index_footprint(&self) -> IndexFootprint {
         let catalog = self.catalog();
