@@ -737,7 +737,7 @@ cases:
         expect: [{outcome: accepted, moved: 30}, {outcome: accepted, moved: 50}, insufficient_funds]
       - {as: bank-1, submit: [*sweep], expect: [{outcome: accepted, earlier: true, moved: 50}]}
       - {as: bank-1, submit: [{id: $id-a, debit: 70, credit: 2, amount: 50}], expect: [duplicate_id]}
-      - {as: bank-2, transfers: {ids: [$id-a]}, expect: {entries: [{transfer: {amount: 50, up_to: 500}}]}}
+      - {as: bank-1, transfers: {ids: [$id-a]}, expect: {entries: [{transfer: {amount: 50, up_to: 500}}]}}
       - {submit: [{debit: 70, credit: 2, amount: 5, hold_seconds: 9, up_to: true}], expect: {error: invalid}}
 
   - name: only the operator takes money from a frozen account

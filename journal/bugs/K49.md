@@ -1,14 +1,16 @@
-# K49: one future date lengthens the ID window for good
+# K49: within the default limits, a bank could use up what all banks share
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a review of the known limits, by a model.
 
-**How it shows.** With a window of 2 s, one payment is dated 29 s ahead. Well after that date, entries that are 15 s old are still in the window.
+**How it showed.** With a window of 2 s, one payment was dated 29 s ahead. Well after that date, entries that were 15 s old were still in the window. By calculation, one bank at the built-in rate could also fill the disks, and ten could use up the total of holds.
 
-**Cause.** The window allows for the furthest that any date has been ahead, and that allowance never shrinks.
+**Cause.** The window allowed for the furthest that any date had ever been ahead. The limits on holds were fixed numbers, and nothing counted a bank's bytes.
 
-**A fix, not yet tried.** Let the allowance lapse once the date has passed. The fields of `AllowedDates` already have that form, and could take the long leads. But it changes which `MoveHorizon` entries are valid, and the state's hash,
-so it needs new golden files and both models. It would save at most an hour in 24, which a bank that keeps sending such dates can hold on to anyway.
+**Fix.** From level 7 a lead of over a second lapses once its date has passed, and a bank has a share of the free holds. At every level the primary refuses a bank whose entries take eight times the disk's free room. [The design](../bank-shares.md) has the numbers.
 
-**Test.** `known_bug_k49_the_window_has_its_usual_length_again_once_a_future_date_has_passed`. It does not cover the rest of this bug: within the default limits, one bank can fill the disks, and ten can use up the total of holds.
+**Test.** `the_window_has_its_usual_length_again_once_a_future_date_has_passed`, `from_level_7_a_long_lead_lapses_although_another_clock_stays_fast`, `ten_banks_at_the_built_in_limits_leave_the_busiest_bank_ten_seconds_of_holds`,
+`a_bank_that_floods_the_disks_is_refused_while_the_others_still_have_room`
+
+**Cost.** Up to 108 bytes in a snapshot. With no archive, or a long outage of it, a bank that sends four fifths of all traffic is refused when 9% of the room is left. A bank that keeps sending future dates still keeps the window an hour longer.

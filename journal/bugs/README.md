@@ -459,7 +459,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K46](K46.md) | A starting replica knows no logged denial | a limit of the design |
 | [K47](K47.md) | A deny list in another encoding denies nobody | fixed |
 | [K48](K48.md) | Whoever can read the log can forge a return | fixed |
-| [K49](K49.md) | One future date lengthens the ID window for good | open |
+| [K49](K49.md) | Within the default limits, a bank could use up what all banks share | fixed |
 | [K51](K51.md) | Banks' caps are shown without a certificate | fixed |
 | [K52](K52.md) | A connection outlives its intermediate certificate | fixed |
 | [K54](K54.md) | Replicas with no fault refuse calls | fixed |

@@ -91,7 +91,15 @@ func (r *Replay) isTrueEnquiry(read Read) bool {
 	}
 	r.Count("enquiries compared: "+string(read.Method), 1)
 	got := want.ProtoReflect().Type().New().Interface()
-	return proto.Equal(want, must(got, proto.Unmarshal(read.Reply, got)))
+	must(got, proto.Unmarshal(read.Reply, got))
+	if reply, isReturnable := got.(*api.GetReturnableResponse); isReturnable && read.Caller != operator && r.mayBePrevious(read.Call) {
+		for _, entry := range reply.Returns {
+			if entry.SenderBank != read.Caller {
+				clearTerms(entry) // the previous release shows them
+			}
+		}
+	}
+	return proto.Equal(want, got)
 }
 
 // isParty reports whether a caller is the operator, or owns one of two accounts.

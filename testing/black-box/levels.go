@@ -23,6 +23,9 @@ const keptIDsLevel = 5
 // machinesLevel is the level from which the log names each member's machine, and undated IDs have one budget.
 const machinesLevel = 6
 
+// sharesLevel is the level from which a bank has only a share of each total, and a leaf lacks a transfer's terms.
+const sharesLevel = 7
+
 // foundingLevel returns the level at which the ledger was founded. The first byte of its ID is one less.
 func (h *History) foundingLevel() uint32 {
 	for _, s := range h.statuses {

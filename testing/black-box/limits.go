@@ -42,14 +42,17 @@ type Limits struct {
 	undatedIDs       map[uint32]uint64
 	importedLines    map[uint32]uint64
 	hasBudget        bool // from level 6; no run is long enough to use it up
+	hasShares        bool // from level 7
 }
 
 func NewLimits(level uint32) Limits {
-	return Limits{map[LimitName]uint64{}, map[uint32]int64{}, map[uint32]uint64{}, map[uint32]uint64{}, map[uint32]uint64{}, map[uint32]uint64{}, level >= machinesLevel}
+	return Limits{map[LimitName]uint64{}, map[uint32]int64{}, map[uint32]uint64{}, map[uint32]uint64{}, map[uint32]uint64{}, map[uint32]uint64{}, level >= machinesLevel, level >= sharesLevel}
 }
 
-// countUndated counts an ID that is kept for good. Of those that look like an import's lines, one in 100 counts.
+// countUndated counts an ID that is kept for good. Of those that look like an import's lines, one in 100 counts
+// below level 7.
 func (l Limits) countUndated(sender uint32, isLine bool) {
+	isLine = isLine && !l.hasShares
 	if !isLine || l.importedLines[sender]%100 == 0 {
 		l.undatedIDs[sender]++
 	}
@@ -81,7 +84,11 @@ func (l Limits) Value(bank uint32, limit api.Limit) uint64 {
 		value, isSet = l.settings[LimitName{allBanks, limit}]
 	}
 	if !isSet && limit == api.Limit_LIMIT_UNDATED_IDS && l.hasBudget {
-		value = max(l.Value(allBanks, api.Limit_LIMIT_TOTAL_UNDATED_IDS), l.Value(bank, api.Limit_LIMIT_RESERVED_UNDATED_IDS))
+		value = l.Value(allBanks, api.Limit_LIMIT_TOTAL_UNDATED_IDS)
+		if l.hasShares && bank != operator {
+			value -= value / 5
+		}
+		value = max(value, l.Value(bank, api.Limit_LIMIT_RESERVED_UNDATED_IDS))
 	} else if !isSet {
 		value = builtInLimits[limit]
 	}
@@ -103,11 +110,26 @@ func (l Limits) refusesUndated(sender uint32) bool {
 
 // lacksRoom reports whether a sender's limit has no room for this many more undated IDs, of which some look like an import's lines.
 func (l Limits) lacksRoom(sender uint32, ids, lines uint64) bool {
+	if l.hasShares {
+		lines = 0
+	}
 	hundreds := (l.importedLines[sender]+lines+99)/100 - (l.importedLines[sender]+99)/100
 	return l.undatedIDs[sender]+ids-lines+hundreds > l.Value(sender, api.Limit_LIMIT_UNDATED_IDS)
 }
 
 func (l Limits) refusesHold(sender uint32) bool {
 	return sender != operator && (l.reached(sender, api.Limit_LIMIT_OPEN_HOLDS) ||
-		l.reached(sender, api.Limit_LIMIT_RESERVED_HOLDS) && l.reached(allBanks, api.Limit_LIMIT_TOTAL_OPEN_HOLDS))
+		l.reached(sender, api.Limit_LIMIT_RESERVED_HOLDS) && l.hasUsedShareOfHolds(sender))
+}
+
+// hasUsedShareOfHolds reports whether the total has no room for a bank's hold. From level 7, a bank with no limit of its own
+// must leave twice as much room as it has holds.
+func (l Limits) hasUsedShareOfHolds(bank uint32) bool {
+	_, hasOwn := l.settings[LimitName{bank, api.Limit_LIMIT_OPEN_HOLDS}]
+	_, hasDefault := l.settings[LimitName{allBanks, api.Limit_LIMIT_OPEN_HOLDS}]
+	used := l.openHolds[allBanks]
+	if l.hasShares && !hasOwn && !hasDefault {
+		used += 2 * l.openHolds[bank]
+	}
+	return uint64(used) >= l.Value(allBanks, api.Limit_LIMIT_TOTAL_OPEN_HOLDS)
 }

@@ -152,6 +152,7 @@ func (m *Model) control(entry *api.Entry) api.Outcome {
 			}
 		}
 		m.level = max(m.level, control.RaiseLevel.Level)
+		m.limits.hasShares = m.level >= sharesLevel
 	case *api.Control_CloseCycle:
 		if asked := control.CloseCycle.Cycle; asked != 0 && asked != m.scheme.OpenCycle().Cycle {
 			return api.Outcome_OUTCOME_NOT_PERMITTED

@@ -210,7 +210,8 @@ type Limit int32
 
 const (
 	Limit_LIMIT_UNSPECIFIED Limit = 0
-	// The most holds that a bank may have open. Built in: 2,000,000. Lowering it closes no hold.
+	// The most holds that a bank may have open. Lowering it closes no hold. Built in: 2,000,000, and from
+	// level 7 a hold beyond the bank's reserve needs room in the total for more than twice the holds that the bank has.
 	Limit_LIMIT_OPEN_HOLDS Limit = 1
 	// How many holds a bank may have open even when LIMIT_TOTAL_OPEN_HOLDS has been reached. Built
 	// in: 10,000.
@@ -230,7 +231,7 @@ const (
 	Limit_LIMIT_RETURNED_PAYMENTS Limit = 7
 	// How many undated transfer IDs a bank may own. The default applies to the operator too. It needs level 4,
 	// and below level 6 applies from the first Archived entry. Built in: 1,000,000, or from level 6 as many as
-	// LIMIT_TOTAL_UNDATED_IDS and the bank's reserve allow.
+	// LIMIT_TOTAL_UNDATED_IDS and the bank's reserve allow. From level 7 a bank has four fifths of that total.
 	Limit_LIMIT_UNDATED_IDS Limit = 8
 	// For how many days a payment can be returned, by the operator too. It needs level 4, and cannot be set for
 	// one bank. A change applies to earlier payments, but one that has been too old stays so. Built in: 30.
@@ -950,6 +951,8 @@ type Transfer struct {
 	// remains of its payment. If that is nothing, the outcome is OUTCOME_INSUFFICIENT_FUNDS or OUTCOME_RETURN_EXCEEDS_ORIGINAL.
 	// Every other rule applies to the amount that moves: a cap refuses a sweep, and never makes it smaller. The other
 	// transfers of its chain keep their amounts. See WriteResponse's `moved`.
+	// A bank is shown this field and the next only in its own transfers, and by GetTransfers in those that the operator sent
+	// from its accounts. From level 7, no receipt's leaf has them.
 	UpTo uint64 `protobuf:"varint,19,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
 	// From level 6, on an immediate transfer or a return. It is not refused for a freeze of the debit account's debits, and
 	// never draws on an overdraft. From a bank it gets OUTCOME_NOT_PERMITTED. See also RequireApproval.

@@ -77,5 +77,7 @@ class BeingPaidTest(unittest.TestCase):
         swept = mendlog.up_to(payment)
         swept.amount = 300
         run_sample(mendlog.up_to(payment), swept)
+        swept.up_to = 0  # as in a leaf from level 7
+        run_sample(mendlog.up_to(payment), swept)
         for other in mendlog.transfer(1, 2, 500), mendlog.transfer(1, 2, 499, id=payment.id):
             self.assertRaises(ValueError, run_sample, payment, other)

@@ -24,7 +24,7 @@ pub(crate) fn require(condition: bool, otherwise: &'static str) -> Result<(), Ba
 }
 
 /// An upper bound on the size of one snapshot record, in bytes.
-const MAX_RECORD_SIZE: usize = 128;
+const MAX_RECORD_SIZE: usize = 256;
 
 /// Buffers the end of each chunk until more arrives, so that the reader never sees a partial
 /// record.

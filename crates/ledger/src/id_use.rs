@@ -9,18 +9,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Level, Position, Timestamp};
 
 use crate::bank_map::BankMap;
 use crate::id_budget::Growth;
 use crate::{AccountId, Caller, PreparedTransfer, TransferId};
 
-/// How many imported lines count as one undated ID. Files are far larger than a sender's other
-/// traffic with undated IDs, and the sender cannot choose version 7 IDs for them.
+/// How many imported lines count as one undated ID, if they were logged at level 5 or 6. Anyone can make
+/// such IDs, so later ones count in full.
 const LINES_PER_UNDATED_ID: u64 = 100;
 
 /// How many imported lines of all senders together count at that rate. Their IDs take about 2.5 GB of
-/// memory. Anyone can make such IDs, so any further ones count in full.
+/// memory. Any further ones count in full.
 const MAX_DISCOUNTED_LINES: u64 = 1_000_000_000;
 
 /// What a transfer's dates mean for its ID.
@@ -45,7 +45,7 @@ pub(crate) enum Dating {
 pub(crate) struct NewIds {
     /// How many are kept for good.
     pub undated: u64,
-    /// How many of those look like an import's lines.
+    /// How many of those look like an import's lines. It stays 0 from level 7.
     pub imported: u64,
     pub has_dated_random: bool,
 }
@@ -53,10 +53,11 @@ pub(crate) struct NewIds {
 impl NewIds {
     /// Counts a transfer whose ID is kept for good.
     #[inline]
-    pub fn add_undated(&mut self, transfer: &PreparedTransfer) {
+    pub fn add_undated(&mut self, transfer: &PreparedTransfer, level: Level) {
         self.undated += 1;
         // Below level 5 an ID with `created_at` is not undated, so this counts none.
-        self.imported += u64::from(transfer.id.is_derived() && transfer.created_at().is_some());
+        let is_line = transfer.id.is_derived() && transfer.created_at().is_some();
+        self.imported += u64::from(is_line && level < Level::V7);
     }
 }
 

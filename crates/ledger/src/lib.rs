@@ -89,4 +89,6 @@ pub use restores::{Restores, StaleCursor};
 pub use returns::{AcceptedReturn, KeySeed, MacKey};
 pub use stores::{RecordStore, StoreName, StoreRecord, StoreSet, StoreState};
 pub use validation::{MAX_AMOUNT, MAX_BANK_AMOUNT, MAX_TIMEOUT_SECONDS};
-pub use window::{AllowedDates, Horizon, IdWindow, MAX_ALLOWED_LEAD, MAX_DATE_LEAD, WindowState};
+pub use window::{
+    AllowedDates, Horizon, IdWindow, LongLeads, MAX_ALLOWED_LEAD, MAX_DATE_LEAD, WindowState,
+};

@@ -16,6 +16,15 @@ use crate::BankId;
 /// lists all debts, and this many cycles of 9,000 banks take about 5 MB in each currency.
 pub const MAX_UNSETTLED_CYCLES: u64 = 100;
 
+/// From level 7, the part of [`Limit::TotalUndatedIds`] that one bank cannot use unless the operator gives
+/// it a limit: one in this many. The busiest bank is expected to send four fifths of all transfers.
+const UNDATED_IDS_FOR_OTHERS: u64 = 5;
+
+/// From level 7, how many holds [`Limit::TotalOpenHolds`] must still have room for, for each that a bank has
+/// open, unless the operator gives it a limit. So the banks with the most holds are refused first, and
+/// always leave room for the rest. With the built-in values, this refuses nobody below 16 million holds.
+const FREE_HOLDS_PER_OPEN_HOLD: u64 = 2;
+
 /// A change to one limit, either for one bank or for the cluster-wide default.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SetLimit {
@@ -33,7 +42,8 @@ pub struct SetLimit {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(u8)]
 pub enum Limit {
-    /// The most holds that a bank may have open.
+    /// The most holds that a bank may have open. From level 7, until it is set, a bank also has only
+    /// [a share](Limits::has_room_for_hold) of the total.
     OpenHolds = 1,
     /// How many holds a bank may have open even when [`Self::TotalOpenHolds`] has been reached.
     ReservedHolds = 2,
@@ -50,7 +60,8 @@ pub enum Limit {
     /// still recent enough to be returned count.
     ReturnedPayments = 7,
     /// How many undated transfer IDs a bank may own, which are kept for good. The default applies
-    /// to the operator too. From level 6 there is no such limit until it is set.
+    /// to the operator too. Until it is set, a sender may use the whole total at level 6. From level 7 a bank
+    /// may use four fifths of it.
     UndatedIds = 8,
     /// For how many days a payment can be returned. This limit is cluster-wide, and cannot be set
     /// for one bank.
@@ -126,8 +137,7 @@ impl Limit {
             Self::OpenHolds => 2_000_000,
             // If 900 banks each have this many holds open, the holds take about 1.1 GB of memory.
             Self::ReservedHolds => 10_000,
-            // Enough for ten banks that have each reached `OpenHolds`. This many holds take about
-            // 2.5 GB of memory.
+            // Ten times `OpenHolds`. This many holds take about 2.5 GB of memory.
             Self::TotalOpenHolds => 20_000_000,
             // The busiest bank is expected to send 120,000 transfers a second. This limit leaves
             // room for a bulk upload on top of that.
@@ -190,11 +200,29 @@ impl Limits {
         }
         let most_possible = || {
             let reserve = self.get(bank, Limit::ReservedUndatedIds);
-            self.get(None, Limit::TotalUndatedIds).max(reserve)
+            let total = self.get(None, Limit::TotalUndatedIds);
+            let is_shared = bank.is_some() && level >= Level::V7;
+            let for_others = u64::from(is_shared) * (total / UNDATED_IDS_FOR_OTHERS);
+            (total - for_others).max(reserve)
         };
         self.setting(bank, limit)
             .or_else(|| self.setting(None, limit))
             .unwrap_or_else(most_possible)
+    }
+
+    /// Whether `bank` may open another hold, when it has `open` and all banks together have `total`. The
+    /// limit on all banks' holds bounds their memory. Each bank may open a reserved number even when
+    /// that is reached.
+    #[inline(always)]
+    pub fn has_room_for_hold(&self, level: Level, bank: BankId, open: u64, total: u64) -> bool {
+        let limit = |limit| self.get(Some(bank), limit);
+        let is_within_share = || {
+            let free = limit(Limit::TotalOpenHolds).saturating_sub(total);
+            let is_set = |bank| self.setting(bank, Limit::OpenHolds).is_some();
+            let is_exempt = || level < Level::V7 || is_set(Some(bank)) || is_set(None);
+            free > open * FREE_HOLDS_PER_OPEN_HOLD || free > 0 && is_exempt()
+        };
+        open < limit(Limit::OpenHolds) && (open < limit(Limit::ReservedHolds) || is_within_share())
     }
 
     /// Returns the value that the operator set for `bank`, or for the default if `bank` is `None`.

@@ -14,7 +14,7 @@ use std::fmt;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Level, Position, Timestamp};
 
 /// How far ahead of the cluster's clock a transfer may be dated, which allows for a sender whose
 /// clock is badly wrong. An entry cannot leave the ID window until its date has passed, so this
@@ -34,6 +34,37 @@ pub struct AllowedDates {
     pub until: Timestamp,
     /// The most by which `until` has ever been ahead of the log's time.
     pub lead: Duration,
+}
+
+/// From level 7, the longest lead that lengthens the ID window for good. Ordinary clocks stay within it.
+const LASTING_LEAD: Duration = Duration::from_secs(1);
+
+/// From level 7, the latest date that has been ahead by up to 2 s, by up to 4 s, and so on. A lead stops
+/// lengthening the ID window once its date has passed. With one date for all leads, a clock that is
+/// always a little fast would keep the longest of them in force.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LongLeads(pub(crate) [Timestamp; 12]);
+
+impl LongLeads {
+    /// The longest lead of the `nth` class.
+    fn bound(nth: usize) -> Duration {
+        MAX_DATE_LEAD.min(Duration::from_secs(2 << nth))
+    }
+
+    /// Notes a date that is `lead` ahead, which must be at most [`MAX_DATE_LEAD`].
+    #[cold]
+    fn note(&mut self, date: Timestamp, lead: Duration) {
+        let nth = (0..self.0.len()).find(|&nth| lead <= Self::bound(nth));
+        let latest = &mut self.0[nth.expect("the last class has the longest lead")];
+        *latest = date.max(*latest);
+    }
+
+    /// A date that is no earlier than any that had been noted by `time`.
+    fn latest_by(&self, time: Timestamp) -> Timestamp {
+        let classes = self.0.iter().enumerate();
+        let dates = classes.map(|(nth, &latest)| latest.min(time + Self::bound(nth)));
+        dates.max().unwrap_or_default()
+    }
 }
 
 /// The minimum size of the ID window. An entry stays in the window until both minimums have been
@@ -96,7 +127,10 @@ pub struct WindowState {
     pub horizon: Horizon,
     /// The most by which any transfer's date has been ahead of its entry's time. Leads of more than
     /// [`MAX_DATE_LEAD`] are ignored, since those transfers are refused, or covered by `allowed`.
+    /// From level 7 it is a second at most.
     pub date_lead: Duration,
+    /// From level 7, the longer leads.
+    pub long_leads: LongLeads,
     /// The dates that are allowed beyond that.
     pub allowed: AllowedDates,
 }
@@ -114,10 +148,11 @@ impl WindowState {
     /// the window. `position` and `time` describe the last entry of those epochs.
     pub fn horizon_after(&self, epochs: u32, position: Position, time: Timestamp) -> Horizon {
         let latest_allowed = self.allowed.until.min(time + self.allowed.lead);
+        let latest_noted = self.long_leads.latest_by(time).max(time + self.date_lead);
         Horizon {
             epochs,
             position,
-            time: latest_allowed.max(time + self.date_lead),
+            time: latest_allowed.max(latest_noted),
         }
     }
 
@@ -162,14 +197,24 @@ impl WindowState {
         date <= self.horizon.time && self.horizon.epochs > 0
     }
 
-    /// Updates `date_lead` with how far a transfer's date is ahead of its entry's time, unless that
-    /// exceeds [`MAX_DATE_LEAD`]. [`Self::horizon_after`] adds `date_lead` to each new horizon's
-    /// time, so that any transfer that has left the window is refused as too old if it is sent
-    /// again.
+    /// Notes how far a transfer's date is ahead of its entry's time, unless that exceeds
+    /// [`MAX_DATE_LEAD`]. [`Self::horizon_after`] adds the lead to each new horizon's time, so that any
+    /// transfer that has left the window is refused as too old if it is sent again.
     #[inline]
-    pub(crate) fn note_date(&mut self, date: Timestamp, time: Timestamp) {
+    pub(crate) fn note_date(&mut self, date: Timestamp, time: Timestamp, level: Level) {
         if date > time && date - time <= MAX_DATE_LEAD {
-            self.date_lead = self.date_lead.max(date - time);
+            let lead = date - time;
+            if lead > LASTING_LEAD && level >= Level::V7 {
+                self.long_leads.note(date, lead);
+            } else {
+                self.date_lead = self.date_lead.max(lead);
+            }
         }
+    }
+
+    /// Lets a long lead from an earlier level lapse too, at a raise to level 7 that is logged at `time`.
+    pub(crate) fn let_lead_lapse(&mut self, time: Timestamp) {
+        let lead = std::mem::take(&mut self.date_lead);
+        self.note_date(time + lead, time, Level::V7);
     }
 }

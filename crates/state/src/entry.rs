@@ -1,9 +1,9 @@
-//! An entry as queries return it, and what of it each caller may see.
+//! An entry as queries return it. [`redaction`](crate::redaction) says what of it each caller may see.
 
 use std::sync::Arc;
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{AccountId, Annex, Author, Caller, ClientId, Operation, Outcome, RequestId};
+use mendlog_ledger::{AccountId, Annex, Author, Caller, Operation, Outcome, RequestId};
 
 use crate::payload::Payload;
 
@@ -172,16 +172,6 @@ impl Entry {
         self.request.map(|request| request.caller)
     }
 
-    /// Whether the entry is left out of `viewer`'s feed although it names one of its accounts.
-    /// Another sender's refused attempt to open that account says what the sender wanted for itself.
-    pub(crate) fn is_hidden_from(&self, viewer: Caller) -> bool {
-        let is_refused_opening = matches!(
-            self.result,
-            Some((Operation::Account(_), outcome)) if outcome != Outcome::Accepted
-        );
-        is_refused_opening && viewer != Caller::Operator && self.sender() != Some(viewer)
-    }
-
     /// Whether the entry is one of the operator's markers of `mendlog import`. Any bank that knows
     /// the ID may look it up, or it would pay again a file that the operator has imported. A marker
     /// has only hashes in it, and names no real account.
@@ -198,43 +188,5 @@ impl Entry {
             && transfer.debit == AccountId(u64::MAX - 1)
             && transfer.credit == AccountId(u64::MAX)
             && transfer.reference.as_str() == "marker of mendlog import"
-    }
-
-    /// Removes the entries that are hidden from `viewer`, and redacts the others.
-    pub(crate) fn screen(entries: &mut Vec<Self>, viewer: Caller) {
-        entries.retain(|entry| !entry.is_hidden_from(viewer));
-        for entry in entries {
-            entry.redact_for(viewer);
-        }
-    }
-
-    /// Like [`screen`](Self::screen), for a copy of one entry.
-    pub(crate) fn shown_to(&self, viewer: Caller) -> Option<Self> {
-        let mut copy = (!self.is_hidden_from(viewer)).then(|| self.clone())?;
-        copy.redact_for(viewer);
-        Some(copy)
-    }
-
-    /// Clears the fields that `viewer` may not see. Call this on every entry before returning it to
-    /// a caller. A bank is not shown another sender's client ID and request number, which would
-    /// reveal how much traffic that sender has. A bank is also not told that another sender lacks
-    /// funds, or is frozen, suspended or at a limit. A refused transfer delivers no attachment.
-    pub fn redact_for(&mut self, viewer: Caller) {
-        if let Some(request) = &mut self.request
-            && viewer != Caller::Operator
-            && viewer != request.caller
-        {
-            *request = RequestId {
-                caller: request.caller,
-                client: ClientId(0),
-                number: 0,
-            };
-            if let Some((_, outcome)) = &mut self.result {
-                *outcome = outcome.for_counterparty();
-                if *outcome != Outcome::Accepted {
-                    self.attach(Vec::new());
-                }
-            }
-        }
     }
 }

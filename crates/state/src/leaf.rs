@@ -4,6 +4,8 @@
 //! with its generated code. The bytes of an existing kind of entry must never change: see
 //! [`protobuf`](crate::protobuf).
 
+use std::borrow::Cow;
+
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{Outcome, RequestId};
 use mendlog_receipt::{LeafBatch, Opening, TreeHash, leaf_hash, start_leaf};
@@ -11,6 +13,7 @@ use mendlog_receipt::{LeafBatch, Opening, TreeHash, leaf_hash, start_leaf};
 use crate::Entry;
 use crate::plain_entry::{EntrySink, PlainEntry};
 use crate::protobuf::{ENTRY_ROOM, Message, PLAIN_ENTRY_ROOM, TransferForm};
+use crate::redaction::{public_operation, public_transfer};
 
 const SALT_SIZE: usize = 16;
 
@@ -22,6 +25,7 @@ const SALTS_PER_GROUP: usize = 64;
 pub struct LeafEncoder {
     salt_key: [u8; 32],
     masked_from: Option<Position>,
+    public_from: Option<Position>,
     /// The time and the group of positions whose salts are in `salts`.
     group: Option<(Timestamp, u64)>,
     salts: [[u8; SALT_SIZE]; SALTS_PER_GROUP],
@@ -35,10 +39,20 @@ impl LeafEncoder {
     pub fn new(secret: &[u8; 32], masked_from: Option<Position>) -> Self {
         Self {
             masked_from,
+            public_from: None,
             salt_key: blake3::derive_key("mendlog salts of receipt leaves", secret),
             group: None,
             salts: [[0; SALT_SIZE]; SALTS_PER_GROUP],
             buffer: Vec::new(),
+        }
+    }
+
+    /// Gives the first position at level 7, if any. From there a leaf has only the fields of a transfer
+    /// that its payee may see.
+    pub fn with_public_from(self, public_from: Option<Position>) -> Self {
+        Self {
+            public_from,
+            ..self
         }
     }
 
@@ -63,6 +77,15 @@ impl LeafEncoder {
         outcome.is_some_and(|it| self.outcome_in_leaf(entry.position, it) != it.for_counterparty())
     }
 
+    /// Whether the leaf of `entry` has a field of its transfer that the payee may not see.
+    pub(crate) fn reveals_field(&self, entry: &Entry) -> bool {
+        has_private_field(entry) && !self.is_public(entry.position)
+    }
+
+    fn is_public(&self, position: Position) -> bool {
+        self.public_from.is_some_and(|first| first <= position)
+    }
+
     #[inline]
     fn outcome_in_leaf(&self, position: Position, outcome: Outcome) -> Outcome {
         match self.masked_from {
@@ -73,6 +96,13 @@ impl LeafEncoder {
 
     /// Returns the message in the leaf of `entry`, and the opening of the leaf's commitment.
     fn encode(&mut self, entry: &Entry) -> (&[u8], Opening) {
+        let mut entry = Cow::Borrowed(entry);
+        if self.is_public(entry.position)
+            && has_private_field(&entry)
+            && let Some((operation, outcome)) = &mut entry.to_mut().result
+        {
+            *operation = public_operation(operation, *outcome);
+        }
         let outcome = entry.result.as_ref().map(|result| result.1);
         let opening = self.opening(entry.time, entry.position, entry.request, outcome);
         let shown = outcome.map(|it| self.outcome_in_leaf(entry.position, it));
@@ -81,7 +111,7 @@ impl LeafEncoder {
         let attachment = if is_accepted { entry.attachment() } else { &[] };
         self.buffer.resize(ENTRY_ROOM, 0);
         let mut message = begin_entry(&mut self.buffer, entry.position, entry.shown_time());
-        message.body(entry, shown, attachment, TransferForm::WHOLE);
+        message.body(&entry, shown, attachment, TransferForm::WHOLE);
         let length = message.length();
         (&self.buffer[..length], opening)
     }
@@ -118,6 +148,11 @@ impl LeafEncoder {
         }
         self.salts[position.0 as usize % SALTS_PER_GROUP]
     }
+}
+
+fn has_private_field(entry: &Entry) -> bool {
+    let transfer = entry.result.as_ref().and_then(|it| it.0.as_transfer());
+    transfer.is_some_and(|it| public_transfer(it) != *it)
 }
 
 #[inline(always)]

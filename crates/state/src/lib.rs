@@ -47,6 +47,7 @@ mod query;
 mod reader;
 mod receipt_tree;
 mod recent_batches;
+mod redaction;
 #[cfg(test)]
 mod round_trip_tests;
 mod segment_index;

@@ -310,6 +310,11 @@ impl Listing {
                     .expect("a Vec takes any write");
             }
         }
+        if let Some(tree) = &self.tree
+            && self.level >= Level::V7
+        {
+            borsh::to_writer(&mut bytes, &tree.start.public_from).expect("a Vec takes any write");
+        }
         if self.level >= Level::V6 {
             borsh::to_writer(&mut bytes, &self.key_tables).expect("a Vec takes any write");
             SegmentRow::encode_additions(&self.segments, &mut bytes);
@@ -331,6 +336,11 @@ impl Listing {
             && listing.level >= Level::V4
         {
             tree.start.masked_from = BorshDeserialize::deserialize(&mut bytes).ok()?;
+        }
+        if let Some(tree) = &mut listing.tree
+            && listing.level >= Level::V7
+        {
+            tree.start.public_from = BorshDeserialize::deserialize(&mut bytes).ok()?;
         }
         if listing.level >= Level::V6 {
             listing.key_tables = BorshDeserialize::deserialize(&mut bytes).ok()?;

@@ -3,8 +3,8 @@
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    AccountId, Caller, ClientId, Operation, Outcome, Reason, Reference, RequestId, Transfer,
-    TransferId, TransferKind,
+    AccountId, Caller, Operation, Outcome, Reason, Reference, RequestId, Transfer, TransferId,
+    TransferKind,
 };
 
 use crate::Entry;
@@ -105,19 +105,6 @@ impl PlainEntry<'_> {
     #[inline(always)]
     pub fn sender(&self) -> Option<Caller> {
         self.request.map(|request| request.caller)
-    }
-
-    /// Does what [`Entry::redact_for`] does.
-    #[inline(always)]
-    pub fn redact_for(&mut self, viewer: Caller) {
-        if let Some(request) = &mut self.request
-            && viewer != Caller::Operator
-            && viewer != request.caller
-        {
-            request.client = ClientId(0);
-            request.number = 0;
-            self.outcome = self.outcome.for_counterparty();
-        }
     }
 
     /// Returns the entry as queries do.

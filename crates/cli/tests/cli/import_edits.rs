@@ -333,10 +333,15 @@ async fn the_limit_of_undated_ids_is_named_wherever_an_import_meets_it() {
 }
 
 #[tokio::test]
-async fn a_hundred_plain_lines_count_as_one_undated_id_and_are_kept_for_good() {
+async fn each_plain_line_counts_as_an_undated_id_and_is_kept_for_good() {
     let cluster = with_short_window_and_banks().await;
     forget(&cluster).await;
-    run_as(&cluster, "operator", "limits set --bank 1 --undated-ids 20").assert_ok();
+    run_as(
+        &cluster,
+        "operator",
+        "limits set --bank 1 --undated-ids 600",
+    )
+    .assert_ok();
     let lines = Vec::from_iter((0..500).map(|it| format!(",1,2,1,pay,e{it}\n")));
     let ran = import_as(&cluster, "bank-1", "--name may", &lines.concat());
     assert!(!ran.stderr.contains("undated"), "plain lines met the limit");
@@ -349,8 +354,8 @@ async fn a_hundred_plain_lines_count_as_one_undated_id_and_are_kept_for_good() {
     let bank = cluster.client_as("certs/bank-1");
     bank.pay(line).await.unwrap();
     assert_eq!(balance(&cluster, 2).await, 500);
-    // The name's marker counts in full. The claim and the turn count as lines do.
-    assert_eq!(bank.limits(None).await.unwrap()[0].undated_ids, 1 + 6);
+    // The name's marker, the claim, and the start and end of the turn count too.
+    assert_eq!(bank.limits(None).await.unwrap()[0].undated_ids, 500 + 4);
 }
 
 /// One payment that the user means to make, whatever becomes of its line.

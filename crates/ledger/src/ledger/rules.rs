@@ -631,16 +631,11 @@ impl Ledger {
         }
     }
 
-    /// Returns whether a bank may open another hold. The limit on all banks' holds bounds their
-    /// total memory. Each bank may also open a reserved number of holds even when the total limit
-    /// is reached, so that other banks cannot use up all the room.
     #[inline(always)]
     fn has_room_for_hold(&self, bank: BankId) -> bool {
-        let limit = |limit| self.limits.get(Some(bank), limit);
         let open = self.holds_opened_by(bank) as u64;
         let total = self.holds.counts().opened_by_banks() as u64;
-        open < limit(Limit::OpenHolds)
-            && (open < limit(Limit::ReservedHolds) || total < limit(Limit::TotalOpenHolds))
+        self.limits.has_room_for_hold(self.level, bank, open, total)
     }
 
     /// Applies a change that `check_transfer` has approved. The arithmetic cannot overflow:

@@ -20,7 +20,9 @@ use crate::{AccountId, Caller, Ledger, Limit, Outcome, PreparedTransfer, Transfe
 pub struct UndatedIds {
     /// Whose IDs they are.
     pub sender: Caller,
-    /// How many count toward its limit.
+    /// How many it owns.
+    pub owned: u64,
+    /// How many of those count toward its limit.
     pub count: u64,
     /// Its [`Limit::UndatedIds`].
     pub limit: u64,
@@ -182,6 +184,9 @@ impl Ledger {
             self.note_raise_to_level_6(context.position);
             Arc::make_mut(&mut self.limits).retire(to);
         }
+        if self.level < Level::V7 && to >= Level::V7 {
+            self.window.let_lead_lapse(context.time);
+        }
     }
 
     /// The positions that were in the ID window at the raise to level 5, if there has been one.
@@ -279,7 +284,7 @@ impl Ledger {
     ) -> bool {
         let time = context.time;
         if let Some(date) = transfer.created_at() {
-            self.window.note_date(date, time);
+            self.window.note_date(date, time, self.level);
         }
         let is_duplicate = outcome == Outcome::DuplicateId;
         if let IdOwner::Account(debit) = self.id_owner(context.caller, transfer.shared_with())
@@ -292,7 +297,7 @@ impl Ledger {
         if is_duplicate || outcome.leaves_id_unused() {
             // The ID's owner may have come when this date was too far ahead to be noted.
             if let Some(date) = transfer.id.date().filter(|_| self.level >= Level::V6) {
-                self.window.note_date(date, time);
+                self.window.note_date(date, time, self.level);
             }
             return false;
         }
@@ -304,9 +309,9 @@ impl Ledger {
             self.has_unkept_id = true;
         }
         match dating {
-            Dating::InId(date) => self.window.note_date(date, time),
+            Dating::InId(date) => self.window.note_date(date, time, self.level),
             Dating::CreatedAt => ids.has_dated_random = true,
-            Dating::Undated => ids.add_undated(transfer),
+            Dating::Undated => ids.add_undated(transfer, self.level),
             Dating::TooOld | Dating::Untracked => {}
         }
         dating == Dating::Undated
@@ -400,6 +405,7 @@ impl Ledger {
             .filter_map(|(number, ids)| Some((Caller::from_number(number)?, ids)))
             .map(|(sender, ids)| UndatedIds {
                 sender,
+                owned: ids.all(),
                 count: ids.count(),
                 limit: self.limit_of(sender, Limit::UndatedIds),
                 has_dated_random: ids

@@ -130,7 +130,7 @@ impl Ledger {
         let transfers = request.iter().filter_map(Prepared::as_transfer);
         transfers
             .filter(|it| self.lasting_dating(sender, it, time) == Dating::Undated)
-            .for_each(|it| new.add_undated(it));
+            .for_each(|it| new.add_undated(it, self.level));
         new.undated > self.room_in_budget(sender)
             || self.id_use.undated_after(sender, &new) > self.limit_of(sender, Limit::UndatedIds)
     }

@@ -138,3 +138,53 @@ fn an_allowed_date_is_behind_every_horizon_that_passes_its_entry() {
     // The window is no longer for it once the log's time has passed that date.
     assert_eq!(window.horizon_after(2, Position(9), later).time, later);
 }
+
+#[test]
+fn from_level_7_a_long_lead_lapses_although_another_clock_stays_fast() {
+    use mendlog_base::Level;
+    let horizon_at = |world: &World, seconds| {
+        let window = world.ledger.window();
+        window.horizon_after(1, Position(9), at(seconds)).time
+    };
+    for level in [Level::V6, Level::V7] {
+        let mut world = World::with_limits([100, 100]);
+        world.ledger.set_level(level);
+        world.wait(1000);
+        world.accept(dated(pay(1, 2, 1), at(4000)));
+        if level == Level::V6 {
+            assert_eq!(horizon_at(&world, 9000), at(12_000));
+            assert_eq!(world.control(Control::RaiseLevel(Level::V7)), Accepted);
+            world.ledger.set_level(Level::V7);
+        }
+        world.wait(9000);
+        world.accept(dated(pay(1, 2, 1), at(10_003)));
+
+        assert_eq!(horizon_at(&world, 1000), at(4000));
+        assert_eq!(horizon_at(&world, 9000), at(9004));
+        assert_eq!(horizon_at(&world, 10_000), at(10_003));
+        assert_eq!(horizon_at(&world, 20_000), at(20_000));
+        let loaded = restore(&world.snapshot(), 7, 1).unwrap();
+        assert_eq!(loaded.window(), world.ledger.window());
+    }
+}
+
+#[test]
+fn at_level_7_every_horizon_covers_the_dates_that_were_logged_before_it() {
+    let mut world = World::with_limits([10_000, 0]);
+    world.ledger.set_level(mendlog_base::Level::V7);
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut logged = Vec::new();
+    for _ in 0..2000 {
+        world.wait(rng.u64(1..100));
+        let lead = MAX_DATE_LEAD / (1 << rng.u32(0..14)) / rng.u32(1..4);
+        let date = world.time + lead;
+        world.accept(dated(pay(1, 2, 1), date));
+        logged.push((world.time, date));
+    }
+    let window = world.ledger.window();
+    let mut latest = Timestamp(0);
+    for (time, date) in logged {
+        latest = latest.max(date);
+        assert!(window.horizon_after(1, Position(9), time).time >= latest);
+    }
+}

@@ -1,5 +1,6 @@
 //! The limits on open holds, and the entries that set limits.
 
+use mendlog_base::{Level, Timestamp};
 use mendlog_ledger::Limit::*;
 use mendlog_ledger::Outcome::*;
 use mendlog_ledger::*;
@@ -94,6 +95,75 @@ fn banks_that_use_up_the_total_leave_every_other_its_reserve() {
     assert_eq!([1, 2, 3].map(|bank| fill(&mut world, bank)), [8, 3, 2]);
     world.set_limit(3, ReservedHolds, 99);
     assert_eq!(fill(&mut world, 3), 6);
+}
+
+fn world_at(level: Level) -> World {
+    let mut world = world();
+    world.ledger.set_level(level);
+    world.wait(100);
+    world
+}
+
+#[test]
+fn from_level_7_banks_with_no_limit_of_their_own_leave_holds_for_the_others() {
+    for (level, expected) in [(Level::V6, [18, 1, 1]), (Level::V7, [6, 4, 3])] {
+        let mut world = world_at(level);
+        world.set_limit(0, ReservedHolds, 1);
+        world.set_limit(0, TotalOpenHolds, 18);
+        assert_eq!([1, 2, 3].map(|bank| fill(&mut world, bank)), expected);
+    }
+    let mut world = world_at(Level::V7);
+    world.set_limit(0, ReservedHolds, 1);
+    world.set_limit(0, TotalOpenHolds, 18);
+    world.set_limit(1, OpenHolds, 99);
+    assert_eq!(fill(&mut world, 1), 18);
+}
+
+#[test]
+fn ten_banks_at_the_built_in_limits_leave_the_busiest_bank_ten_seconds_of_holds() {
+    let limits = Limits::default();
+    let mut total = 0;
+    let taken = [(); 11].map(|()| {
+        let has_room = |open| limits.has_room_for_hold(Level::V7, BankId(1), open, total + open);
+        let open = (0..).step_by(1000).find(|&it| !has_room(it)).unwrap();
+        total += open;
+        open
+    });
+    assert_eq!(taken[..8], [2_000_000; 8]);
+    assert!(taken[10] > 10 * 48_000, "{taken:?}");
+}
+
+/// Makes a bank send 200 payments whose random IDs have this version. Returns how many were accepted.
+fn fill_undated(world: &mut World, bank: u32, version: u128) -> usize {
+    let is_accepted = |_: &usize| {
+        let mut payment = pay(bank.into(), 4, 1);
+        payment.id.0 = payment.id.0 & ((1 << 60) - 1) | version << 76 | 0b10 << 62;
+        payment.created_at = Some(Timestamp(1));
+        world.as_bank(bank).send(payment) == Accepted
+    };
+    (0..200).filter(is_accepted).count()
+}
+
+#[test]
+fn from_level_7_an_id_that_looks_imported_counts_in_full() {
+    for (level, expected) in [(Level::V6, 100), (Level::V7, 1)] {
+        let mut world = world_at(level);
+        world.set_limit(1, Limit::UndatedIds, 1);
+        assert_eq!(fill_undated(&mut world, 1, 8), expected);
+        let owned = world.ledger.undated_ids().map(|it| it.owned);
+        assert_eq!(Vec::from_iter(owned), [expected as u64]);
+    }
+}
+
+#[test]
+fn from_level_7_a_bank_with_no_limit_of_its_own_leaves_a_fifth_of_the_undated_ids() {
+    for (level, expected) in [(Level::V6, [100, 2]), (Level::V7, [80, 20])] {
+        let mut world = world_at(level);
+        world.set_limit(0, TotalUndatedIds, 100);
+        world.set_limit(0, ReservedUndatedIds, 2);
+        let taken = [1, 2].map(|bank| fill_undated(&mut world, bank, 4));
+        assert_eq!(taken, expected);
+    }
 }
 
 #[test]

@@ -244,13 +244,17 @@ impl Model {
     }
 
     fn limit(&self, bank: BankId, limit: Limit) -> usize {
+        self.setting(bank, limit).unwrap_or(limit.built_in()) as usize
+    }
+
+    fn setting(&self, bank: BankId, limit: Limit) -> Option<u64> {
         let last = |bank| {
             self.changes
                 .iter()
                 .rfind(|it| (it.bank, it.limit) == (bank, limit))?
                 .value
         };
-        last(Some(bank)).or(last(None)).unwrap_or(limit.built_in()) as usize
+        last(Some(bank)).or(last(None))
     }
 
     fn is_at_undated_limit(&self, caller: Caller, request: &[Transfer]) -> bool {
@@ -282,9 +286,11 @@ impl Model {
             .iter()
             .filter(|&&sender| sender != Caller::Operator)
             .count();
+        let has_share = self.level >= Level::V7 && self.setting(bank, Limit::OpenHolds).is_none();
+        let for_others = if has_share { 2 * own } else { 0 };
         own >= self.limit(bank, Limit::OpenHolds)
             || own >= self.limit(bank, Limit::ReservedHolds)
-                && total >= self.limit(bank, Limit::TotalOpenHolds)
+                && total + for_others >= self.limit(bank, Limit::TotalOpenHolds)
     }
 
     /// The holds to expire next: every queue's first overdue hold, then every queue's second, and

@@ -408,7 +408,7 @@ fn a_salt_depends_on_the_secret_the_position_and_the_time_alone() {
 }
 
 #[test]
-fn a_sweeps_leaf_has_what_it_moved_as_its_amount_unless_it_is_only_proposed() {
+fn a_sweeps_leaf_has_what_it_moved_unless_it_is_only_proposed_and_has_terms_only_below_level_7() {
     for (outcome, moved, amount) in [
         (Outcome::Accepted, 700, 700),
         (Outcome::InsufficientFunds, 0, 0),
@@ -421,17 +421,26 @@ fn a_sweeps_leaf_has_what_it_moved_as_its_amount_unless_it_is_only_proposed() {
         sweep.terms.despite_freeze = true;
         entry.result = Some((Operation::Transfer(sweep), outcome));
 
-        let (leaf, _) = LeafEncoder::new(&SECRET, Some(Position(1))).leaf(&entry);
+        let leaf_if_raised_at = |position| {
+            let encoder = LeafEncoder::new(&SECRET, Some(Position(1)));
+            let (leaf, _) = encoder.with_public_from(Some(position)).leaf(&entry);
+            mendlog_api::Entry::decode_from_slice(&leaf[33..]).unwrap()
+        };
+        let earlier = leaf_if_raised_at(entry.position + 1);
+        let later = leaf_if_raised_at(entry.position);
 
         entry.redact_for(Caller::Bank(BankId(2)));
-        let decoded = mendlog_api::Entry::decode_from_slice(&leaf[33..]).unwrap();
-        assert_eq!(decoded, encode::entry(entry));
-        let Some(mendlog_api::entry::Operation::Transfer(shown)) = decoded.operation else {
+        let mut expected = encode::entry(entry);
+        assert_eq!(later, expected);
+        let Some(mendlog_api::entry::Operation::Transfer(shown)) = &mut expected.operation else {
             panic!("it is a transfer");
         };
         assert_eq!(
             (shown.amount, shown.up_to, shown.despite_freeze),
-            (amount, 90_000, true)
+            (amount, 0, false)
         );
+        shown.up_to = 90_000;
+        shown.despite_freeze = true;
+        assert_eq!(earlier, expected);
     }
 }

@@ -136,9 +136,13 @@ impl Model {
 
     /// The first position of `log` at level 4, from which a leaf hides a lack of funds.
     pub(crate) fn masked_from(&self, log: &[Entry]) -> Option<Position> {
+        self.first_at(Level::V4, log)
+    }
+
+    /// The first position of `log` at `level` or above.
+    pub(crate) fn first_at(&self, level: Level, log: &[Entry]) -> Option<Position> {
         let level_set_by = |entry: &Entry| entry.result?.0.raises_level();
-        let is_final =
-            |it: &&Entry| level_set_by(it).max(Some(self.founding_level)) >= Some(Level::V4);
+        let is_final = |it: &&Entry| level_set_by(it).max(Some(self.founding_level)) >= Some(level);
         log.iter().find(is_final).map(|entry| entry.position)
     }
 

@@ -8,8 +8,8 @@ use std::ops::RangeInclusive;
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    AccountId, BankId, Caller, ClientId, Operation, Outcome, PlacedHold, RequestId, Transfer,
-    TransferId, TransferKind,
+    AccountId, BankId, Caller, ClientId, Operation, Outcome, PlacedHold, RequestId, Terms,
+    Transfer, TransferId, TransferKind,
 };
 use mendlog_state::{Entry, Found, HoldStatus, NoProof, NotFinal, Query, ReceiptOf};
 
@@ -250,7 +250,8 @@ fn is_receipt(model: &Model, log: &[Entry], caller: Caller, of: ReceiptOf, found
 }
 
 /// The entry that `GetReceipt` must show, if any. A bank may have a receipt for what it sent, and
-/// for what is in its feed, unless the leaf is from before level 4 and gives a private reason.
+/// for what is in its feed, unless the leaf is from before level 4 and gives a private reason, or is from
+/// before level 7 and has the terms on which another bank's account paid.
 fn entry_for_receipt(model: &Model, log: &[Entry], caller: Caller, of: ReceiptOf) -> Option<Entry> {
     let position = match of {
         ReceiptOf::Position(position) => position,
@@ -274,8 +275,15 @@ fn entry_for_receipt(model: &Model, log: &[Entry], caller: Caller, of: ReceiptOf
             .result
             .is_some_and(|it| matches!(it.1 as u8, 8 | 9 | 11))
         && model.masked_from(log).is_none_or(|first| position < first);
+    let transfer = entry.result.and_then(|it| it.0.as_transfer().copied());
+    let has_others_terms =
+        transfer.is_some_and(|it| it.terms != Terms::NONE && !model.may_see(caller, it.debit));
+    let hides_terms_from = model.first_at(mendlog_base::Level::V7, log);
+    let reveals_terms = caller != Caller::Operator
+        && has_others_terms
+        && hides_terms_from.is_none_or(|first| position < first);
     let shown = feed(model, std::slice::from_ref(entry), caller).pop();
-    shown.filter(|_| !is_revealing)
+    shown.filter(|_| !is_revealing && !reveals_terms)
 }
 
 /// The expected answer to `GetStatement`: up to `limit` of the account's accepted transfers, newest
@@ -544,7 +552,7 @@ fn look_up(
 
 /// Returns an entry as `caller` may see it. In another sender's entry, a bank sees who the sender
 /// is. It does not see the client ID or the request number, nor that a lack of funds, a freeze, a
-/// suspension or a limit caused a refusal.
+/// suspension or a limit caused a refusal, nor a transfer's terms.
 fn shown_to(caller: Caller, entry: &Entry) -> Entry {
     let request = entry.request.map(
         |id| match caller == Caller::Operator || caller == id.caller {
@@ -557,14 +565,18 @@ fn shown_to(caller: Caller, entry: &Entry) -> Entry {
         },
     );
     let is_own = caller == Caller::Operator || entry.sender() == Some(caller);
-    let result = entry
-        .result
-        .map(|(operation, outcome)| match outcome as u8 {
-            8 | 9 | 11 | 16..=18 | 23..=25 | 28.. if !is_own => {
-                (operation, Outcome::CounterpartyUnavailable)
-            }
-            _ => (operation, outcome),
-        });
+    let mut result = entry.result;
+    if let Some((Operation::Transfer(transfer), _)) = &mut result
+        && !is_own
+    {
+        transfer.terms = Terms::NONE;
+    }
+    let result = result.map(|(operation, outcome)| match outcome as u8 {
+        8 | 9 | 11 | 16..=18 | 23..=25 | 28.. if !is_own => {
+            (operation, Outcome::CounterpartyUnavailable)
+        }
+        _ => (operation, outcome),
+    });
     // A refused transfer delivers no attachment.
     let mut annex = entry.annex.get();
     if !is_own && accepted_transfer(entry).is_none() {

@@ -81,8 +81,9 @@ impl SignedTrees {
         let first = Position(last.0 + 1 - checkpoint.size);
         let key = key.expect("a tree begins only once the ledger has a key");
         let founding_level = mendlog_store::LedgerId(checkpoint.origin.ledger).founding_level();
-        let masked_from = super::model::Model::new(founding_level).masked_from(log);
-        let mut encoder = LeafEncoder::new(&key.receipt_secret(), masked_from);
+        let model = super::model::Model::new(founding_level);
+        let mut encoder = LeafEncoder::new(&key.receipt_secret(), model.masked_from(log))
+            .with_public_from(model.first_at(mendlog_base::Level::V7, log));
         let mut frontier = Frontier::default();
         let entries = &log[first.0 as usize - 1..];
         let mut frontiers = Vec::with_capacity(entries.len());

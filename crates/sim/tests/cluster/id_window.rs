@@ -777,8 +777,7 @@ fn kept_ids_that_are_lost_from_every_disk_and_the_archive_are_recomputed() {
 }
 
 #[test]
-#[should_panic(expected = "the window is still longer")]
-fn known_bug_k49_the_window_has_its_usual_length_again_once_a_future_date_has_passed() {
+fn the_window_has_its_usual_length_again_once_a_future_date_has_passed() {
     let mut cluster = Cluster::led_by(A, with_window());
     let mut early = named_now(&cluster, transfer(1, 2, 1));
     early.created_at = early.created_at.map(|date| date + seconds(29));

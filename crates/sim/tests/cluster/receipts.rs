@@ -170,6 +170,87 @@ fn payments_are_answered_while_no_replica_can_hash_or_sign() {
 }
 
 #[test]
+fn no_answer_tells_a_payee_that_an_account_was_frozen_and_emptied() {
+    let mut cluster = before_the_raise(Setup::of(6).tiny());
+    let raise = |level| [Operation::Control(Control::RaiseLevel(level))];
+    cluster.commit_all(raise(mendlog_base::Level::V6));
+    let [payer, payee] = [11, 12].map(|bank| Caller::Bank(BankId(bank)));
+    cluster.commit_all([11, 12].map(|id| {
+        Operation::Account(Account {
+            bank: BankId(id as u32),
+            ..account(id)
+        })
+    }));
+    let terms = mendlog_ledger::Terms {
+        up_to: 9000.try_into().ok(),
+        despite_freeze: true,
+    };
+    let recover = |cluster: &mut Cluster| {
+        cluster.commit(transfer(1, 11, 4321));
+        let recovery = Transfer {
+            terms,
+            ..transfer(11, 12, 0)
+        };
+        let id = cluster.commit(recovery).transfer.id;
+        (cluster.world.truth.commit_position(), id)
+    };
+    let (early, early_id) = recover(&mut cluster);
+    cluster.commit_all(raise(mendlog_base::Level::V7));
+    let (late, late_id) = recover(&mut cluster);
+
+    // For each entry, whether it has terms. A receipt has them if its leaf ends with fields 19 and 20.
+    let has_terms = |found| match found {
+        Found::Log { entries, .. }
+        | Found::Transfers(entries, ..)
+        | Found::Statement(_, entries, _) => {
+            let transfers = entries.iter().map(|it| it.result.unwrap().0);
+            Vec::from_iter(
+                transfers.map(|it| it.as_transfer().unwrap().terms != Default::default()),
+            )
+        }
+        Found::Receipt(found) => {
+            let fields = [0x98, 1, 0xa8, 0x46, 0xa0, 1, 1];
+            vec![found.1.leaf.windows(fields.len()).any(|it| it == fields)]
+        }
+        Found::NoProof(NoProof::NoEntry) => Vec::new(),
+        other => panic!("{other:?}"),
+    };
+    let feed = Query::Log {
+        after: Position(early.0 - 1),
+        limit: 100,
+    };
+    let statement = Query::Statement {
+        account: AccountId(12),
+        before: None,
+        limit: 9,
+    };
+    let look_up = Query::TransfersFrom(Caller::Operator, vec![early_id, late_id]);
+    // The second round reads from a checkpoint.
+    for _ in 0..2 {
+        for (caller, query, expected) in [
+            (payee, feed.clone(), vec![false; 2]),
+            (payee, statement.clone(), vec![false; 2]),
+            (payee, look_up.clone(), vec![false; 2]),
+            (payee, receipt_query(early), vec![]),
+            (payee, receipt_query(late), vec![false]),
+            (payer, look_up.clone(), vec![true; 2]),
+            (payer, receipt_query(early), vec![true]),
+            (Caller::Operator, statement.clone(), vec![true; 2]),
+        ] {
+            let found = ask(&mut cluster, B, caller, query.clone());
+            assert_eq!(has_terms(found), expected, "{caller:?}, {query:?}");
+        }
+        receipt(&mut cluster, B, early);
+        receipt(&mut cluster, B, late);
+        while cluster.status(B).checkpoint <= late {
+            cluster.commit_all([Operation::Transfer(transfer(1, 2, 1)); 500]);
+        }
+        cluster.stop([B]).start([B]).assert_converges();
+    }
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
 fn no_feed_look_up_or_receipt_shows_another_banks_lack_of_funds_or_its_refused_account() {
     let mut cluster = before_the_raise(Setup::of(6).tiny());
     let [payer, payee] = [11, 12].map(|bank| Caller::Bank(BankId(bank)));

@@ -175,9 +175,13 @@ impl TreeQueue {
             first: parent.position + 1,
             secret: ReceiptSecret(key.receipt_secret()),
             masked_from: None,
+            public_from: None,
         });
         if level >= Level::V4 {
             start.masked_from.get_or_insert(parent.position + 1);
+        }
+        if level >= Level::V7 {
+            start.public_from.get_or_insert(parent.position + 1);
         }
         let head = applied.batch().head();
         self.blocks += applied.batch().blocks().len();

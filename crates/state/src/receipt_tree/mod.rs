@@ -45,12 +45,15 @@ pub(crate) struct TreeStart {
     /// manifest stores this field apart, and only from that level.
     #[borsh(skip)]
     pub masked_from: Option<Position>,
+    /// Likewise its first position at level 7, from which a leaf lacks a transfer's terms.
+    #[borsh(skip)]
+    pub public_from: Option<Position>,
 }
 
 impl TreeStart {
     /// An encoder of this tree's leaves.
     pub fn encoder(&self) -> LeafEncoder {
-        LeafEncoder::new(&self.secret.0, self.masked_from)
+        LeafEncoder::new(&self.secret.0, self.masked_from).with_public_from(self.public_from)
     }
 
     /// The number of leaves that the tree has once the entry at `position` has been added.

@@ -106,10 +106,10 @@ fn horizon_after(catalog: &Catalog, window: WindowState, epochs: u32) -> Option<
 }
 
 /// Whether a proposed start of the ID window is valid. It must be the end of an epoch that may
-/// leave the window, and its time must equal that epoch's end time plus [`WindowState::date_lead`].
+/// leave the window, and its time must equal that epoch's end time plus the lead of its dates.
 /// No transfer that leaves has a later `created_at` date, so a resent one is refused as too old.
 /// The time is rechecked here because a transfer that was logged after the proposal may have raised
-/// `date_lead`.
+/// that lead.
 pub(crate) fn is_sound(
     proposed: Horizon,
     catalog: &Catalog,

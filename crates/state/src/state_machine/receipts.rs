@@ -77,6 +77,9 @@ impl StateMachine {
         if !may_open && encoder.reveals_reason(&entry) {
             return refuse(NoProof::NoEntry);
         }
+        if !may_open && encoder.reveals_field(&entry) && !self.is_payer(caller, &entry) {
+            return refuse(NoProof::NoEntry);
+        }
         let Some(signed) = self.signed_head_covering(wanted) else {
             return refuse(NoProof::Unsigned(wanted));
         };
@@ -129,6 +132,13 @@ impl StateMachine {
             signed: signed.checkpoint.clone(),
         };
         Ok((position, Found::Consistency(Box::new(consistency))))
+    }
+
+    /// Whether `caller` owns the account that an entry's transfer debits.
+    fn is_payer(&self, caller: Caller, entry: &Entry) -> bool {
+        let transfer = entry.result.as_ref().and_then(|it| it.0.as_transfer());
+        let (_, bank) = self.with_ledger(|it| it.bank_of(transfer?.debit));
+        bank.map(Caller::Bank) == Some(caller)
     }
 
     fn why_no_tree(&self) -> NoProof {

@@ -11,8 +11,8 @@ use crate::codec::{take_array, take_transfer_id, take_u32};
 use crate::expiry::{ExpiryKey, QueueId};
 use crate::holds::Hold;
 use crate::{
-    Account, AllowedDates, BankId, Horizon, IdWindow, Limits, MAX_ALLOWED_LEAD, MAX_DATE_LEAD,
-    PackedLink, WindowState,
+    Account, AllowedDates, BankId, Horizon, IdWindow, Limits, LongLeads, MAX_ALLOWED_LEAD,
+    MAX_DATE_LEAD, PackedLink, WindowState,
 };
 
 /// A snapshot is written in slices, each with a budget in bytes. Every account is charged this many
@@ -194,35 +194,54 @@ fn deadline_before(queue: QueueId, previous: ExpiryKey) -> Timestamp {
 
 /// Added to the lead of dates, to say that [`AllowedDates`] follow it. There are none before level 3.
 const HAS_ALLOWED_DATES: u64 = 1 << 48;
+/// Likewise for [`LongLeads`], which come last. There are none before level 7.
+const HAS_LONG_LEADS: u64 = 1 << 49;
 
 /// Appends the ID window's state: its minimum size, its current start, and the most by which any
 /// transfer's `created_at` has been ahead of the time of its log entry.
 pub(super) fn put_window(out: &mut Vec<u8>, window: WindowState) {
     window.policy.encode(out);
     window.horizon.encode(out);
-    let date_lead = window.date_lead.as_nanos() as u64;
-    if window.allowed == AllowedDates::default() {
-        return varint::put(out, date_lead);
+    let has_allowed = window.allowed != AllowedDates::default();
+    let has_long_leads = window.long_leads != LongLeads::default();
+    let flags =
+        (u64::from(has_allowed) * HAS_ALLOWED_DATES) | (u64::from(has_long_leads) * HAS_LONG_LEADS);
+    varint::put(out, window.date_lead.as_nanos() as u64 | flags);
+    if has_allowed {
+        varint::put(out, window.allowed.until.0);
+        varint::put(out, window.allowed.lead.as_nanos() as u64);
     }
-    varint::put(out, date_lead | HAS_ALLOWED_DATES);
-    varint::put(out, window.allowed.until.0);
-    varint::put(out, window.allowed.lead.as_nanos() as u64);
+    if has_long_leads {
+        for date in window.long_leads.0 {
+            varint::put(out, date.0);
+        }
+    }
 }
 
 pub(super) fn take_window(bytes: &mut &[u8]) -> Option<WindowState> {
     let policy = IdWindow::take(bytes)?;
     let horizon = Horizon::take(bytes)?;
     let flagged = varint::take(bytes)?;
-    let date_lead = Duration::from_nanos(flagged & !HAS_ALLOWED_DATES);
+    let date_lead = Duration::from_nanos(flagged & !(HAS_ALLOWED_DATES | HAS_LONG_LEADS));
     let mut allowed = AllowedDates::default();
     if flagged & HAS_ALLOWED_DATES != 0 {
         allowed.until = Timestamp(varint::take(bytes).filter(|&until| until != 0)?);
         allowed.lead = Duration::from_nanos(varint::take(bytes)?);
     }
+    let mut long_leads = LongLeads::default();
+    if flagged & HAS_LONG_LEADS != 0 {
+        for date in &mut long_leads.0 {
+            *date = Timestamp(varint::take(bytes)?);
+        }
+        if long_leads == LongLeads::default() {
+            return None;
+        }
+    }
     (date_lead <= MAX_DATE_LEAD && allowed.lead <= MAX_ALLOWED_LEAD).then_some(WindowState {
         policy,
         horizon,
         date_lead,
+        long_leads,
         allowed,
     })
 }

@@ -164,7 +164,7 @@ pub(super) fn undated_ids(page: &mut Page, status: &Status, banks: BankLabels) {
             mendlog_ledger::Caller::Operator => "operator".to_owned(),
         };
         let labels = [("bank", banks.of(&sender))];
-        family.get_or_create(&labels).inc_by(ids.count as i64);
+        family.get_or_create(&labels).inc_by(ids.owned as i64);
         fullest = fullest.max(ids.count as f64 / ids.limit.max(1) as f64);
     }
     page.0.register(

@@ -249,6 +249,10 @@ impl Money {
                 .setting(None, limit)
                 .filter(|_| limit != Limit::Reconciled))
             .unwrap_or_else(|| match limit {
+                Limit::UndatedIds if self.level >= Level::V7 && bank.is_some() => {
+                    let total = self.limit(None, Limit::TotalUndatedIds);
+                    (total - total / 5).max(self.limit(bank, Limit::ReservedUndatedIds))
+                }
                 Limit::UndatedIds if self.level >= Level::V6 => self
                     .limit(None, Limit::TotalUndatedIds)
                     .max(self.limit(bank, Limit::ReservedUndatedIds)),
@@ -279,7 +283,14 @@ impl Money {
             return false;
         };
         let has_reached = |limit| self.holds_of(Some(bank)) >= self.limit(Some(bank), limit);
-        let total_reached = self.holds_of(None) >= self.limit(None, Limit::TotalOpenHolds);
+        let own_setting = self.setting(Some(bank), Limit::OpenHolds);
+        let setting = own_setting.or(self.setting(None, Limit::OpenHolds));
+        let kept_for_others = match setting {
+            None if self.level >= Level::V7 => 2 * self.holds_of(Some(bank)),
+            _ => 0,
+        };
+        let total_reached =
+            self.holds_of(None) + kept_for_others >= self.limit(None, Limit::TotalOpenHolds);
         has_reached(Limit::OpenHolds) || has_reached(Limit::ReservedHolds) && total_reached
     }
 

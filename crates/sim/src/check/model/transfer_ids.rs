@@ -59,7 +59,7 @@ impl Model {
                 None if refuses_undated => return Some(Outcome::TooManyUndatedIds),
                 None => {
                     self.kept.insert(position, caller);
-                    let is_line = is_imported_line(&transfer);
+                    let is_line = is_imported_line(&transfer) && self.level() < Level::V7;
                     *self.imported.entry(caller).or_default() += u64::from(is_line);
                 }
             }
@@ -204,7 +204,8 @@ impl Model {
         };
         let transfers = operations.iter().filter_map(Operation::as_transfer);
         let new = Vec::from_iter(transfers.filter(would_be_kept));
-        let lines = new.iter().filter(|it| is_imported_line(it)).count();
+        let is_discounted = |it: &&&Transfer| is_imported_line(it) && self.level() < Level::V7;
+        let lines = new.iter().filter(is_discounted).count();
         self.would_pass_limit(caller, new.len() as u64, lines as u64)
     }
 
