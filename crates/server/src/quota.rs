@@ -5,13 +5,13 @@
 //! TLS every client is the operator.
 //!
 //! Memory is charged in two ways. [`MemoryQuota::charge`] is called before memory is allocated, and
-//! may refuse. [`MemoryQuota::overdraw`] is for bytes that exist already, such as a response, and
-//! never refuses. Instead, a bank that goes too far over its quota is disconnected. Each quota
+//! may refuse. [`MemoryQuota::overdraw`] is for bytes that exist already, such as an encoded response,
+//! and never refuses. Instead, a bank that goes too far over its quota is disconnected. Each quota
 //! shrinks as the pool fills, so that the pool's remaining memory goes to callers that hold little.
 //! `docs/design/write-path.md#connection-limits-and-the-memory-quota` lists everything that is charged.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use crate::config::{
     FULL_QUOTA, MINIMUM_QUOTA, NEVER_RECLAIMED, OVERDRAFT_LIMIT, REDUCED_QUOTA, SMALL_RESERVATION,
@@ -32,6 +32,8 @@ pub struct MemoryQuota {
     unread: AtomicUsize,
     /// How many charges to this quota have been refused for lack of room.
     refusals: AtomicUsize,
+    /// See [`Self::has_large_answers`].
+    has_large_answers: AtomicBool,
     metrics: Arc<CallerMetrics>,
 }
 
@@ -58,6 +60,7 @@ impl MemoryPool {
             used: 0.into(),
             unread: 0.into(),
             refusals: 0.into(),
+            has_large_answers: false.into(),
             metrics,
         })
     }
@@ -144,6 +147,12 @@ impl MemoryQuota {
         used > OVERDRAFT_LIMIT || used > NEVER_RECLAIMED && self.pool.used() > self.pool.size()
     }
 
+    /// Whether an answer to this caller has [outgrown](Reservation::cover_answer) its reservation by more
+    /// than [`SMALL_RESERVATION`].
+    pub fn has_large_answers(&self) -> bool {
+        self.has_large_answers.load(Relaxed)
+    }
+
     /// How many charges have been refused so far.
     pub fn refusals(&self) -> usize {
         self.refusals.load(Relaxed)
@@ -200,6 +209,16 @@ impl Reservation {
         true
     }
 
+    /// Makes a call's reservation at least `bytes`, which is what its answer takes. Returns false if
+    /// that does not fit, and the answer must be dropped.
+    pub fn cover_answer(&mut self, bytes: usize) -> bool {
+        let excess = bytes.saturating_sub(self.bytes);
+        if excess > SMALL_RESERVATION {
+            self.quota.has_large_answers.store(true, Relaxed);
+        }
+        excess == 0 || self.grow(excess)
+    }
+
     /// Resizes the reservation whether or not the new size fits, like [`MemoryQuota::overdraw`].
     pub fn set(&mut self, bytes: usize) {
         if bytes != self.bytes {
@@ -237,6 +256,17 @@ mod tests {
     use crate::config::OPERATOR_POOL_BYTES;
 
     const HUGE: usize = 1 << 20;
+
+    #[test]
+    fn answers_that_outgrow_their_reservations_are_kept_only_within_the_quota() {
+        let quota = MemoryQuota::alone();
+        let mut calls = Vec::from_iter((0..1000).map(|_| quota.charge(1000).unwrap()));
+        assert!(calls[0].cover_answer(2000) && !quota.has_large_answers());
+
+        let kept = calls.iter_mut().map(|it| it.cover_answer(HUGE));
+        assert_eq!(kept.filter(|&it| it).count(), 47);
+        assert!(quota.has_large_answers() && quota.used() <= FULL_QUOTA);
+    }
 
     fn exhaust(quota: &Arc<MemoryQuota>, bytes: usize) -> Vec<Reservation> {
         std::iter::from_fn(|| quota.charge(bytes)).collect()

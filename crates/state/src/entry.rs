@@ -30,6 +30,11 @@ pub struct Entry {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct EntryAnnex(Option<Arc<AnnexFields>>);
 
+/// The most bytes in a reference, which has up to 35 characters.
+pub(crate) const MAX_REFERENCE_BYTES: usize = 35 * 4;
+/// The most that [`EntryAnnex::bytes`] gives besides the attachment.
+pub(crate) const MAX_ANNEX_OVERHEAD: usize = size_of::<AnnexFields>() + MAX_REFERENCE_BYTES;
+
 #[derive(Debug, PartialEq, Eq)]
 struct AnnexFields {
     long_reference: String,

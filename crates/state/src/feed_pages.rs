@@ -8,6 +8,7 @@ use mendlog_ledger::{BankId, Caller, Outcome};
 use mendlog_store::Damage;
 
 use crate::Entry;
+use crate::entry::MAX_ANNEX_OVERHEAD;
 use crate::payload::visit_whole;
 use crate::reader::{Caching, LogReader};
 use crate::work::STEP_BLOCKS;
@@ -34,6 +35,21 @@ pub(crate) fn annex_bytes(entries: &[Entry]) -> usize {
     entries.iter().map(|entry| entry.annex.bytes()).sum()
 }
 
+/// A page of a bank's feed ends once its annexes have this many bytes.
+const PAGE_ANNEX_BYTES: usize = 512 << 10;
+
+/// The most that [`annex_bytes`] gives for a page of `feed` with up to `limit` entries.
+pub(crate) fn most_page_annex_bytes(feed: Caller, limit: usize) -> usize {
+    let largest = MAX_ANNEX_OVERHEAD + mendlog_ledger::MAX_ATTACHMENT;
+    let most = match feed {
+        Caller::Bank(_) => PAGE_ANNEX_BYTES + largest,
+        Caller::Operator => {
+            STEP_BLOCKS * mendlog_store::BLOCK_SIZE + limit * MAX_ANNEX_OVERHEAD + largest
+        }
+    };
+    most.min(limit * largest)
+}
+
 /// Counts the annexes of a page, which ends once they come to 512 KiB. It then fits in a bank's
 /// smallest memory quota.
 #[derive(Default)]
@@ -42,7 +58,7 @@ pub(crate) struct AnnexBudget(usize);
 impl AnnexBudget {
     /// Whether the page has room for another entry.
     pub fn has_room(&self) -> bool {
-        self.0 < 512 << 10
+        self.0 < PAGE_ANNEX_BYTES
     }
 
     /// Counts `entry`, and returns whether the page had room for it.

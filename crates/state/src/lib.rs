@@ -15,6 +15,7 @@
 #![warn(missing_docs)]
 
 mod annotations;
+mod answer_size;
 mod applied_batch;
 mod archive_marks;
 mod bank_index;
@@ -57,6 +58,7 @@ mod statement;
 mod statement_index;
 mod work;
 
+pub use answer_size::ReadSize;
 pub use archive_marks::{ArchiveMarks, LossConsent};
 pub use checkpoint::Checkpoint;
 pub use cycles::CycleSpan;

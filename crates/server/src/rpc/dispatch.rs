@@ -10,11 +10,9 @@ use std::mem::{swap, take};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use mendlog_ledger::{
-    AccountState, Author, Credentials, Holder, MAX_PROPOSALS, PlacedHold, Proposal, Request,
-};
+use mendlog_ledger::{Author, Credentials, Holder, Request};
 use mendlog_replica::{Call, CallToken, Overload, Rejection, Reply, Unavailability};
-use mendlog_state::{Answer, BankLimits, Entry, HoldStatus, Query};
+use mendlog_state::Query;
 
 use parking_lot::Mutex;
 use tokio::runtime;
@@ -28,15 +26,11 @@ use super::{CallerContext, Shared};
 use crate::config::ABANDONED_READ_CHECK_PERIOD;
 use crate::inbox::{Input, NewCall};
 use crate::metrics::CallKind;
-use crate::quota::Reservation;
+use crate::quota::{MemoryQuota, Reservation};
 
 /// An estimate of the memory, in bytes, that a call uses in the server and in the replica, besides
 /// its items.
 const OVERHEAD: usize = 512;
-
-/// An estimate of the memory, in bytes, that a receipt or a consistency proof takes with its
-/// signatures.
-const PROOF_SIZE: usize = 4096;
 
 /// How many calls or replies the buffers between threads keep capacity for. After a burst, the
 /// buffers shrink back to this capacity.
@@ -87,8 +81,19 @@ pub struct Replies(Vec<(Batch, Arc<Dispatcher>)>);
 
 impl Replies {
     /// Queues the reply to a call. Nothing is delivered until [`Self::flush`].
-    pub fn push(&mut self, token: CallToken, reply: Result<Reply, Rejection>) {
-        self.0[table_of(token)].0.push((token, reply));
+    ///
+    /// An answer that its caller has no room for is dropped here, as soon as it is made. Replies can wait
+    /// long for a busy client thread, so none may be queued without being charged in full.
+    pub fn push(&mut self, token: CallToken, mut reply: Result<Reply, Rejection>) {
+        let (batch, dispatcher) = &mut self.0[table_of(token)];
+        if let Ok(Reply::Read(answer)) = &reply {
+            let bytes = OVERHEAD + answer.found.bytes();
+            let covers = |waiter: &mut Waiter| waiter.charge.cover_answer(bytes);
+            if !dispatcher.waiters.lock().get_mut(token).is_none_or(covers) {
+                reply = Err(Rejection::Overloaded(Overload::Memory));
+            }
+        }
+        batch.push((token, reply));
     }
 
     /// Hands the queued replies to their client threads, and wakes those threads.
@@ -172,6 +177,15 @@ impl Dispatcher {
         caller_context: &CallerContext,
         call: Call,
     ) -> Result<Reply, Rejection> {
+        self.charged_call(caller_context, call).await?.reply
+    }
+
+    /// Like [`Self::call`], for a caller that keeps the reply's memory charged while it encodes it.
+    pub(super) async fn charged_call(
+        &self,
+        caller_context: &CallerContext,
+        call: Call,
+    ) -> Result<Answered, Rejection> {
         let (sender, answered) = oneshot::channel();
         let is_read = matches!(call, Call::Read(..));
         let token = self.submit(self.accept(caller_context, call)?, ReplyTo::Call(sender));
@@ -181,9 +195,7 @@ impl Dispatcher {
         };
         let answered = answered.await;
         awaited.token = None;
-        answered
-            .map_err(|_| Rejection::Unavailable(Unavailability::Disconnected))?
-            .reply
+        answered.map_err(|_| Rejection::Unavailable(Unavailability::Disconnected))
     }
 
     /// Charges a call to its caller's memory quota, or rejects it if there is no room. An operator's
@@ -193,7 +205,7 @@ impl Dispatcher {
         caller_context: &CallerContext,
         call: Call,
     ) -> Result<Accepted, Rejection> {
-        let (kind, bytes) = kind_and_size(&call);
+        let (kind, bytes) = kind_and_size(&call, &caller_context.quota);
         let Some(charge) = caller_context.quota.charge(OVERHEAD + bytes) else {
             self.shared.metrics.calls.answered(
                 kind,
@@ -337,57 +349,31 @@ impl Dispatcher {
     }
 }
 
-/// The kind of a call, and the bytes of memory that it needs: a write's items, or a read's future
-/// answer.
-fn kind_and_size(call: &Call) -> (CallKind, usize) {
-    let entries = |count: usize| count * size_of::<Entry>();
+/// The kind of a call, and the bytes of memory that it needs: a write's items, or the most that a read's
+/// answer can take.
+///
+/// Attachments can make an answer twenty times as large. If every read reserved that, the reads that wait
+/// out a failover would fill the pool of a ledger that has no attachments. So a caller reserves for them
+/// once it has had an answer with several. [`Replies::push`] covers the answers before that.
+fn kind_and_size(call: &Call, quota: &MemoryQuota) -> (CallKind, usize) {
     match call {
         Call::Write(request) | Call::WriteInIncarnation(request, _) | Call::Deny(request, _) => {
             (CallKind::Write, request.size())
         }
         Call::FirstAnswer(request) => (CallKind::Read, request.size()),
-        Call::Read(_, Query::Accounts(ids)) => {
-            (CallKind::Read, ids.len() * size_of::<AccountState>())
+        Call::Read(caller, query) => {
+            let kind = match query {
+                Query::Log { .. } | Query::Restores => CallKind::Feed,
+                _ => CallKind::Read,
+            };
+            let size = query.size(*caller);
+            match quota.has_large_answers() {
+                true => (kind, size.bare + size.annexes),
+                false => (kind, size.bare),
+            }
         }
-        Call::Read(
-            _,
-            Query::Transfers(ids)
-            | Query::TransfersFrom(_, ids)
-            | Query::RepeatedIds(ids)
-            | Query::TransfersOrKept { ids, .. }
-            | Query::TransfersDuring { ids, .. },
-        ) => (CallKind::Read, entries(ids.len())),
-        Call::Read(_, Query::Statement { limit, .. } | Query::StatementDuring { limit, .. }) => {
-            (CallKind::Read, entries(*limit) + limit * size_of::<i64>())
-        }
-        Call::Read(_, query @ Query::FirstOutcomes(question)) => (
-            CallKind::Read,
-            question.request.size() + entries(query.items()),
-        ),
-        Call::Read(_, Query::Holds(positions)) => {
-            (CallKind::Read, positions.len() * size_of::<HoldStatus>())
-        }
-        Call::Read(_, Query::OpenHolds { limit, .. } | Query::IncomingHolds { limit, .. }) => {
-            (CallKind::Read, limit * size_of::<PlacedHold>())
-        }
-        Call::Read(_, Query::AccountList { limit, .. }) => {
-            (CallKind::Read, limit * size_of::<AccountState>())
-        }
-        Call::Read(_, Query::PositionAt(_) | Query::FeedRange { .. }) => {
-            (CallKind::Read, size_of::<Answer>())
-        }
-        Call::Read(_, Query::Log { limit, .. }) => (CallKind::Feed, entries(*limit)),
-        Call::Read(_, Query::SearchLog(search)) => (CallKind::Read, entries(search.limit)),
-        Call::Read(_, Query::Returns { limit, .. }) => (CallKind::Read, entries(1 + limit)),
-        Call::Read(_, Query::Approvals) => (CallKind::Read, MAX_PROPOSALS * size_of::<Proposal>()),
-        Call::Read(_, Query::Limits(_)) => (CallKind::Read, size_of::<BankLimits>()),
-        Call::Read(_, Query::Positions(_) | Query::Cycle { .. } | Query::Returnable(_)) => {
-            (CallKind::Read, entries(1))
-        }
-        Call::Read(_, Query::Receipt { .. } | Query::Consistency { .. }) => {
-            (CallKind::Read, PROOF_SIZE)
-        }
-        Call::Tail(_) | Call::Read(_, Query::Restores) => (CallKind::Feed, 0),
+        // All of a replica's followers share these entries, which have a bound of their own.
+        Call::Tail(_) => (CallKind::Feed, 0),
         Call::StateHash
         | Call::Scrub
         | Call::EndWait(_)

@@ -194,8 +194,10 @@ impl Feed {
     }
 
     /// The one response to a `GetLogPage` call: the first page that has entries, or else how far the
-    /// feed has got at its end, or after [`PAGE_WAIT`].
-    pub async fn into_page(mut self) -> Result<PreEncoded<api::ReadLogResponse>, ConnectError> {
+    /// feed has got at its end, or after [`PAGE_WAIT`]. Also returns the reservation of its memory.
+    pub async fn into_page(
+        mut self,
+    ) -> Result<(PreEncoded<api::ReadLogResponse>, Option<Reservation>), ConnectError> {
         let give_up_at = Instant::now() + PAGE_WAIT;
         self.prepare().await?;
         let mut page = self.format().encode_page(&Page {
@@ -215,7 +217,7 @@ impl Feed {
                 break;
             }
         }
-        Ok(PreEncoded::from_bytes_unchecked(page.bytes))
+        Ok((PreEncoded::from_bytes_unchecked(page.bytes), self.charge))
     }
 
     async fn next_checked_page(&mut self) -> Result<EncodedPage, ConnectError> {

@@ -26,7 +26,7 @@ use super::offload_thread::OffloadThread;
 use super::open_gate;
 use super::page_pacer::PagePacer;
 use super::pipeline::TransferStream;
-use super::reads::read;
+use super::reads::{charged_read, read};
 use super::request_body::BodyAccount;
 use super::subscribers::Subscribers;
 use super::{
@@ -154,14 +154,16 @@ impl Ledger {
     }
 
     async fn read(&self, context: &RequestContext, query: Query) -> Result<Answer, ConnectError> {
-        if let Some(account) = context
-            .extensions()
-            .get::<BodyAccount>()
-            .filter(|_| query.items() > OFFLOAD_ITEMS)
-        {
+        let account = context.extensions().get::<BodyAccount>();
+        if let Some(account) = account.filter(|_| query.items() > OFFLOAD_ITEMS) {
             account.expect_large_response();
         }
-        read(&self.dispatcher, CallerContext::of(context)?, query).await
+        let caller_context = CallerContext::of(context)?;
+        let (answer, charge) = charged_read(&self.dispatcher, caller_context, query).await?;
+        if let Some(account) = account {
+            account.keep_answer(charge);
+        }
+        Ok(answer)
     }
 
     fn open_feed(
@@ -646,7 +648,11 @@ impl api::LedgerService for Ledger {
         request: ServiceRequest<'_, api::ReadLogRequest>,
     ) -> ServiceResult<PreEncoded<api::ReadLogResponse>> {
         let feed = self.open_feed(&context, request.view())?;
-        Response::ok(in_time(&self.shared.config.tuning, feed.into_page()).await?)
+        let (page, charge) = in_time(&self.shared.config.tuning, feed.into_page()).await?;
+        if let Some((account, charge)) = context.extensions().get::<BodyAccount>().zip(charge) {
+            account.keep_answer(charge);
+        }
+        Response::ok(page)
     }
 
     async fn search_log(

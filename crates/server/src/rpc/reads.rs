@@ -4,8 +4,9 @@ use connectrpc::ConnectError;
 use mendlog_replica::{Call, Reply};
 use mendlog_state::{Answer, Found, NotFinal, Query};
 
-use super::dispatch::Dispatcher;
+use super::dispatch::{Answered, Dispatcher};
 use super::{CallerContext, encode};
+use crate::quota::Reservation;
 
 /// Makes a linearizable read.
 pub(super) async fn read(
@@ -13,14 +14,24 @@ pub(super) async fn read(
     caller_context: &CallerContext,
     query: Query,
 ) -> Result<Answer, ConnectError> {
+    Ok(charged_read(dispatcher, caller_context, query).await?.0)
+}
+
+/// Like [`read`], and also returns the reservation of the answer's memory.
+pub(super) async fn charged_read(
+    dispatcher: &Dispatcher,
+    caller_context: &CallerContext,
+    query: Query,
+) -> Result<(Answer, Reservation), ConnectError> {
     let call = Call::Read(caller_context.caller, query);
-    let reply = dispatcher.call(caller_context, call).await;
+    let answered = dispatcher.charged_call(caller_context, call).await;
+    let Answered { reply, charge } = answered.map_err(encode::refusal)?;
     match reply.map_err(encode::refusal)? {
         Reply::Read(Answer {
             found: Found::NotFinal(why),
             ..
         }) => Err(ConnectError::invalid_argument(not_final(why))),
-        Reply::Read(answer) => Ok(answer),
+        Reply::Read(answer) => Ok((answer, charge)),
         _ => Err(encode::mismatch()),
     }
 }

@@ -56,6 +56,8 @@ struct BodyState {
     is_stream: bool,
     large: bool,
     failure: Option<ConnectError>,
+    /// See [`BodyAccount::keep_answer`].
+    answer: Option<Reservation>,
 }
 
 /// Tracks the message boundaries in a body, and counts the values in JSON messages.
@@ -113,6 +115,7 @@ impl BodyAccount {
             is_stream: false,
             large: false,
             failure: None,
+            answer: None,
         })))
     }
 
@@ -145,6 +148,12 @@ impl BodyAccount {
     /// even if its request is small.
     pub fn expect_large_response(&self) {
         self.0.lock().large = true;
+    }
+
+    /// Keeps the memory of the call's answer charged until its response is handed to HTTP, which charges
+    /// it again. A response that the offload thread has encoded may wait long for its client thread.
+    pub fn keep_answer(&self, charge: Reservation) {
+        self.0.lock().answer = Some(charge);
     }
 
     /// Marks a streaming call. Its messages are freed one by one, so only the last few are charged.

@@ -43,6 +43,12 @@ impl<T> Waiters<T> {
         token
     }
 
+    /// The waiter for `token`. `None` if its call has been answered already.
+    pub fn get_mut(&mut self, token: CallToken) -> Option<&mut T> {
+        let (owner, waiter) = self.slots.get_mut(slot_of(token))?.as_mut()?;
+        (*owner == token).then_some(waiter)
+    }
+
     /// Removes the waiter for `token`. `None` if its call has been answered already.
     pub fn remove(&mut self, token: CallToken) -> Option<T> {
         let slot = slot_of(token);

@@ -16,7 +16,7 @@
 
 mod account_table;
 mod apply;
-mod attachments;
+pub(crate) mod attachments;
 mod balances;
 mod deadlines;
 mod duplicates;

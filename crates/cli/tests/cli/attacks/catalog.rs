@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use mendlog_client::AccountId;
+use mendlog_client::{AccountId, Transfer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::sleep;
 
@@ -55,6 +55,9 @@ const GET_ACCOUNTS: &str = "mendlog.v1.LedgerService/GetAccounts";
 const READ_LOG: &str = "mendlog.v1.LedgerService/ReadLog";
 const GET_STATUS: &str = "mendlog.v1.ReplicaService/GetStatus";
 const GET_TRANSFERS: &str = "mendlog.v1.LedgerService/GetTransfers";
+const GET_STATEMENT: &str = "mendlog.v1.LedgerService/GetStatement";
+const SEARCH_LOG: &str = "mendlog.v1.LedgerService/SearchLog";
+const GET_LOG_PAGE: &str = "mendlog.v1.LedgerService/GetLogPage";
 const CHECK_HEALTH: &str = "grpc.health.v1.Health/Check";
 const WATCH_HEALTH: &str = "grpc.health.v1.Health/Watch";
 const REFLECTION: &str = "grpc.reflection.v1.ServerReflection/ServerReflectionInfo";
@@ -76,6 +79,28 @@ async fn send_and_wait(source: Ipv4Addr, port: SocketAddr, bytes: &[u8]) -> io::
     let mut socket = dial(source, port).await?;
     socket.write_all(bytes).await?;
     socket.read(&mut [0]).await.map(drop)
+}
+
+/// Makes 256 payments whose attachments come to 1 MiB, and returns the first.
+async fn pay_with_attachments(attacker: &Attacker) -> Transfer {
+    let payment = |_| {
+        Transfer::new(AccountId(attacker.bank.into()), AccountId(1), 1).with_attachment([7; 4096])
+    };
+    let payments = Vec::from_iter((0..256).map(payment));
+    while attacker.client.submit(payments.clone()).await.is_err() {}
+    payments[0].clone()
+}
+
+/// Sends a thousand copies of a call at once, reads every answer, and starts again after three seconds.
+async fn ask_at_once(attacker: &Attacker, method: &str, request: serde_json::Value) {
+    let request = request.to_string();
+    loop {
+        let frames = |id| call(id, method, JSON, request.as_bytes());
+        let round = attacker.http2(1, 1000, Read, frames);
+        tokio::time::timeout(Duration::from_secs(3), round)
+            .await
+            .ok();
+    }
 }
 
 attacks! {
@@ -147,6 +172,27 @@ attacks! {
     bank unread_answers ["memory_quota", "memory_overdraft", "memory_pool"] |attacker| {
         let request = serde_json::json!({"ids": vec![attacker.bank; 10_000]}).to_string();
         attacker.http2(30, 200, NoWindow, |id| call(id, GET_ACCOUNTS, JSON, request.as_bytes())).await
+    }
+
+    /// Sends requests of a few bytes whose answers have a megabyte of attachments. So do the next three.
+    bank statements_with_attachments ["memory_quota", "memory_pool"] |attacker| {
+        pay_with_attachments(&attacker).await;
+        ask_at_once(&attacker, GET_STATEMENT, serde_json::json!({"account": attacker.bank, "limit": 256})).await
+    }
+
+    bank searches_with_attachments ["memory_quota", "memory_pool"] |attacker| {
+        pay_with_attachments(&attacker).await;
+        ask_at_once(&attacker, SEARCH_LOG, serde_json::json!({"account": attacker.bank, "since": 1, "limit": 256})).await
+    }
+
+    bank feed_pages_with_attachments ["memory_quota", "memory_pool"] |attacker| {
+        pay_with_attachments(&attacker).await;
+        ask_at_once(&attacker, GET_LOG_PAGE, serde_json::json!({})).await
+    }
+
+    bank look_ups_of_one_attachment ["memory_quota", "memory_pool"] |attacker| {
+        let id = pay_with_attachments(&attacker).await.id.to_string();
+        ask_at_once(&attacker, GET_TRANSFERS, serde_json::json!({"ids": vec![id; 256]})).await
     }
 
     /// Sends calls, and never reads the responses from its sockets. The replica must stop the

@@ -289,6 +289,22 @@ async fn headers_that_are_let_through_slowly_still_fill_the_banks_quota() {
 }
 
 #[tokio::test]
+async fn answers_with_attachments_do_not_fill_the_memory() {
+    let has_had_many_answers = |page: &str| {
+        let sent = samples(page, "bank_sent_bytes_total", "2");
+        is_out_of_memory(page) && sent.values().sum::<f64>() > 30e6
+    };
+    for attack in [
+        catalog::statements_with_attachments::ATTACK,
+        catalog::searches_with_attachments::ATTACK,
+        catalog::feed_pages_with_attachments::ATTACK,
+        catalog::look_ups_of_one_attachment::ATTACK,
+    ] {
+        assert_stays_small(&attack, has_had_many_answers).await;
+    }
+}
+
+#[tokio::test]
 async fn stalled_connections_end_in_a_disconnection() {
     let is_settled = |page: &str| {
         let refusals = samples(page, "refusals_total", "2");
