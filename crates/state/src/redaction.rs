@@ -106,6 +106,21 @@ impl Entry {
         }
     }
 
+    /// Like [`Self::redact_for`], for the bank whose account the entry debits. It also sees the transfer's
+    /// terms, and `told`, the outcome that it would have had itself. What the two-person rule stopped
+    /// is the operator's business.
+    pub(crate) fn redact_for_payer(&mut self, bank: Caller, told: Option<Outcome>) {
+        let whole = self.result.and_then(|it| it.0.as_transfer().copied());
+        self.redact_for(bank);
+        if let Some((Operation::Transfer(shown), outcome)) = &mut self.result
+            && let Some((whole, told)) = whole.zip(told)
+            && !matches!(told, Outcome::NeedsApproval | Outcome::ProposalNotOpen)
+        {
+            shown.terms = whole.terms;
+            *outcome = told;
+        }
+    }
+
     /// Whether the entry is left out of `viewer`'s feed although it names one of its accounts.
     /// Another sender's refused attempt to open that account says what the sender wanted for itself.
     pub(crate) fn is_hidden_from(&self, viewer: Caller) -> bool {

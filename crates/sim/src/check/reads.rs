@@ -420,8 +420,9 @@ pub(super) fn looked_up(model: &Model, caller: Caller, entry: &Entry) -> Entry {
     {
         if !matches!(outcome as u8, 16..=18) || model.may_see(caller, transfer.credit) {
             shown.result = entry.result;
-        } else if let Some(&told) = model.told_to_payer.get(&entry.position) {
-            shown.result = Some((operation, told));
+        } else {
+            let told = model.told_to_payer.get(&entry.position).copied();
+            shown.result = Some((operation, told.unwrap_or(Outcome::CounterpartyUnavailable)));
         }
     }
     shown

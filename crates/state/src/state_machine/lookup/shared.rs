@@ -217,7 +217,7 @@ impl StateMachine {
     }
 
     /// Redacts entries that `bank` sent, or that the operator sent for it. A bank that repeats one needs the
-    /// outcome that it would have been told itself. What the two-person rule did is the operator's business.
+    /// outcome that it would have been told itself.
     pub(super) fn shown_to_payer(
         &self,
         position: Position,
@@ -239,11 +239,7 @@ impl StateMachine {
                         .unwrap_or(outcome.for_counterparty());
                 }
             }
-            entry.redact_for(bank);
-            let is_private = |it| matches!(it, Outcome::NeedsApproval | Outcome::ProposalNotOpen);
-            if !result.is_some_and(|it| is_private(it.1)) {
-                entry.result = result;
-            }
+            entry.redact_for_payer(bank, result.map(|it| it.1));
         }
         Ok(entries)
     }
