@@ -174,6 +174,12 @@ impl SenderFilter {
             .exit(Exit::Usage))
     }
 
+    /// This sender's entries with `id` that are in the ID window, or kept for good.
+    async fn in_use(&self, client: &Client, id: Uuid) -> Result<Vec<Entry>> {
+        let sender = self.exact(client).await?;
+        Ok(client.transfers_in_use(sender, &[id]).await?.entries)
+    }
+
     /// This sender's entries with `id` that were logged in a range of time, oldest first.
     pub async fn during(
         &self,
@@ -298,7 +304,11 @@ impl Sending {
         let mut age = Duration::from_secs(3 * 3600);
         loop {
             let since = entry.time.saturating_sub(age.as_nanos() as u64);
-            let found = sender.during(client, id, since..=until).await;
+            let found = match until > since {
+                true => sender.during(client, id, since..=until).await,
+                // Only a loaded hold can be older, and its ID is kept for good.
+                false => sender.in_use(client, id).await,
+            };
             let found = found.map_err(|error| {
                 let position = entry.position;
                 error
@@ -313,7 +323,7 @@ impl Sending {
             if let Some(hold) = accepted.rfind(is_closed_hold) {
                 return Ok(hold.clone());
             }
-            if age == MAX_HOLD_AGE {
+            if until == since {
                 return Err(id_conflict(closing.id));
             }
             until = since;

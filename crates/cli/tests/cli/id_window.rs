@@ -17,7 +17,8 @@ async fn with_short_window() -> Cluster {
     with_short_window_and([]).await
 }
 
-async fn with_short_window_and(flags: impl IntoIterator<Item = String>) -> Cluster {
+/// Like [`with_short_window_and`], with no accounts.
+pub async fn empty_with_short_window(flags: impl IntoIterator<Item = String>) -> Cluster {
     let mut cluster = Cluster::unformatted(1, &["--geometry=tiny"]);
     let mut format = cluster.member("format", 0);
     Ran::of(format.args(["--replicas=1", "--id-window=2s,1000"])).assert_ok();
@@ -29,6 +30,11 @@ async fn with_short_window_and(flags: impl IntoIterator<Item = String>) -> Clust
     ]);
     cluster.add_flags(flags);
     cluster.start([0]).settle().await;
+    cluster
+}
+
+async fn with_short_window_and(flags: impl IntoIterator<Item = String>) -> Cluster {
+    let cluster = empty_with_short_window(flags).await;
     for account in 1..=4 {
         let open =
             format!("account create {account} --bank 1 --currency GBP --overdraft-limit 99999999");

@@ -10,6 +10,7 @@ use mendlog_client::{AccountId, Client, Error, Outcome, Transfer, TransferKind, 
 use serde_json::Value;
 
 use crate::cluster::{Cluster, eventually};
+use crate::id_window::{empty_with_short_window, forget};
 use crate::roles::run_as;
 
 const ACCOUNTS: u64 = 100;
@@ -424,4 +425,28 @@ async fn a_cursor_beyond_the_log_is_refused_whatever_else_the_request_has() {
             ran.stderr
         );
     }
+}
+
+#[tokio::test]
+async fn the_post_of_a_long_loaded_hold_can_be_repeated_after_the_id_window() {
+    let cluster = empty_with_short_window([]).await;
+    let accounts = (1..=4).map(|it| format!("{it},1,GBP,99999999\n"));
+    let accounts = String::from_iter(accounts);
+    write(
+        &cluster,
+        "a.csv",
+        format!("id,bank,currency,overdraft_limit\n{accounts}"),
+    );
+    let (hold, post) = (id(1), id(2));
+    let lines = format!(
+        "id,from,to,amount,kind,timeout_seconds,hold_id,created_at\n\
+         {hold},1,2,5,hold,9000000,,2024-01-01T00:00:00Z\n\
+         {post},1,2,5,post,,{hold},2024-03-01T00:00:00Z\n"
+    );
+    write(&cluster, "t.csv", lines);
+    cluster.run("load a.csv t.csv").assert_ok();
+    cluster.run("open").assert_ok();
+    forget(&cluster).await;
+    let said = cluster.run(&format!("post {hold} --id {post}")).assert_ok();
+    assert!(said.contains("already posted 5"), "{said}");
 }
