@@ -26,6 +26,9 @@ The primary logs one only if the log's time is 500 ms behind. So a busy ledger l
 `statement --until` of tomorrow used to answer "so far". Keeping that was the first idea. But its JSON, `find` and the API have no such label, and a caller with a wrong clock or time zone does not know that it has asked about the future.
 So a time more than a call's timeout ahead is refused, as `INVALID_ARGUMENT`. `FAILED_PRECONDITION` would have sent a feed's consumer into its procedure for restores. A time of 2^63 - 1 or more means no end.
 
+Refusing such a time in `GetLogPosition` too was a mistake, which the clients' conformance cases caught. The libraries of 0.6.0 ask it about a hold's deadline, to learn whether that has passed.
+Its answer has always been final only if it is below the end of the log, so it gives that end. The commands and the Rust client's `position_at` fail on such an answer.
+
 While a ledger can load, old times are open too. Only those before the last loaded transfer are final.
 
 Look-ups by ID in a range of time do not wait. Clients search a day either side of an ID's date, and "not found" never says that a transfer will not run.

@@ -5794,8 +5794,8 @@ func (x *ListAccountsResponse) GetAccounts() []*AccountState {
 type GetLogPositionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Nanoseconds since 1970, by the cluster's clock. From release 0.7, the call waits until this time is final:
-	// until no further entry can have it, or an earlier one. It gets INVALID_ARGUMENT if the time is more than a few
-	// seconds ahead, or if transfers with it can still be loaded. 2^63 - 1 and above mean the end of the log.
+	// until no further entry can have it, or an earlier one. It gets INVALID_ARGUMENT if transfers with that time
+	// can still be loaded. It does not wait for a time that is more than a few seconds ahead.
 	Time          uint64 `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5842,7 +5842,8 @@ type GetLogPositionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in GetAccountsResponse.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	// The last entry that was logged at or before `time`, or 0 if none was. Only a restore can change it.
+	// The last entry that was logged at or before `time`, or 0 if none was. It is final only if it is below
+	// `position`. Otherwise the time has not come.
 	PositionAtTime uint64 `protobuf:"varint,2,opt,name=position_at_time,json=positionAtTime,proto3" json:"position_at_time,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -5901,7 +5902,8 @@ type GetStatementRequest struct {
 	// The most entries to return, at most 10,000. 0 means 100.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Only entries that were logged in this range of time, both ends included. Nanoseconds since 1970.
-	// The call waits until `until` is final, or fails, as for GetLogPositionRequest's `time`.
+	// The call waits until `until` is final, as GetLogPosition does. It gets INVALID_ARGUMENT if `until` is more than a few
+	// seconds ahead, or if a load can still reach it. 2^63 - 1 and above mean no end.
 	Since         *uint64 `protobuf:"varint,4,opt,name=since,proto3,oneof" json:"since,omitempty"`
 	Until         *uint64 `protobuf:"varint,5,opt,name=until,proto3,oneof" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -7059,7 +7061,8 @@ type ReadLogRequest struct {
 	// to go back. 0 is the log before any restore.
 	Incarnation uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Only entries that were logged in this range of time, both ends included. Nanoseconds since 1970.
-	// The call waits until `until` is final, or fails, as for GetLogPositionRequest's `time`.
+	// The call waits until `until` is final, as GetLogPosition does. It gets INVALID_ARGUMENT if `until` is more than a few
+	// seconds ahead, or if a load can still reach it. 2^63 - 1 and above mean no end.
 	Since *uint64 `protobuf:"varint,6,opt,name=since,proto3,oneof" json:"since,omitempty"`
 	Until *uint64 `protobuf:"varint,7,opt,name=until,proto3,oneof" json:"until,omitempty"`
 	// If not 0, the stream goes no further than this position, such as a cycle's `last_position`.
@@ -7247,7 +7250,8 @@ type SearchLogRequest struct {
 	// Leaves out those that were refused, or only proposed.
 	AcceptedOnly bool `protobuf:"varint,6,opt,name=accepted_only,json=acceptedOnly,proto3" json:"accepted_only,omitempty"`
 	// Only entries that were logged in this range of time, both ends included. Nanoseconds since 1970.
-	// The call waits until `until` is final, or fails, as for GetLogPositionRequest's `time`.
+	// The call waits until `until` is final, as GetLogPosition does. It gets INVALID_ARGUMENT if `until` is more than a few
+	// seconds ahead, or if a load can still reach it. 2^63 - 1 and above mean no end.
 	Since *uint64 `protobuf:"varint,7,opt,name=since,proto3,oneof" json:"since,omitempty"`
 	Until *uint64 `protobuf:"varint,8,opt,name=until,proto3,oneof" json:"until,omitempty"`
 	// Only entries after the first of these, and up to the second. For the next page, set them to the answer's

@@ -252,16 +252,27 @@ impl Client {
     }
 
     /// Returns the position of the last entry that was logged at or before `time`, or 0 if there is
-    /// none. The answer is final only once an entry with a later time has been logged. Until then,
-    /// a later call may return a higher position.
+    /// none. It waits until no more can be logged with that time, and fails with [`Error::Invalid`](crate::Error::Invalid)
+    /// if the time is more than a few seconds ahead of the ledger's clock.
     pub async fn position_at(&self, time: SystemTime) -> Result<u64> {
+        let (position, end) = self.position_so_far(time).await?;
+        if position < end {
+            return Ok(position);
+        }
+        Err(crate::Error::Invalid(
+            "that time has not come yet: nothing later has been logged, so entries can still get it".to_owned(),
+        ))
+    }
+
+    /// The last position that has been logged at or before `time` so far, and the end of the log.
+    pub(crate) async fn position_so_far(&self, time: SystemTime) -> Result<(u64, u64)> {
         self.read(1, |services| async move {
             let request = api::GetLogPositionRequest {
                 time: nanos_since_1970(time),
                 ..Default::default()
             };
             let answer = services.ledger.get_log_position(request).await?;
-            Ok(answer.view().position_at_time)
+            Ok((answer.view().position_at_time, answer.view().position))
         })
         .await
     }

@@ -75,7 +75,7 @@ impl Client {
                 HoldState::Open => {
                     let last_moment =
                         UNIX_EPOCH + Duration::from_nanos(hold.deadline.saturating_sub(1));
-                    let was_late = self.position_at(last_moment).await? < position;
+                    let was_late = self.position_so_far(last_moment).await?.0 < position;
                     was_late.then_some(NotOpen::Expired)
                 }
             },

@@ -50,6 +50,15 @@ impl FinalTimes {
         let ahead = read_clocks(cx).map(|now| time - now.max(applied.time));
         let refusal = match ahead.filter(|&it| it > cx.tuning.call_timeout) {
             _ if state_machine.can_load() => NotFinal::Loading,
+            // This answer says that it is not final, by giving the end of the log. Clients ask about
+            // a hold's deadline to learn whether it has passed.
+            Some(_) if matches!(query, Query::PositionAt(_)) => {
+                return Some(Lookup::Query(
+                    call,
+                    caller,
+                    Query::PositionAt(Query::NO_END),
+                ));
+            }
             Some(ahead) => NotFinal::Ahead(ahead),
             None => {
                 self.read_index = self.read_index.max(applied.blocks);

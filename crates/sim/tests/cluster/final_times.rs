@@ -80,16 +80,16 @@ fn a_new_primary_with_slow_clocks_logs_nothing_before_a_time_that_was_answered()
 }
 
 #[test]
-fn a_time_that_is_far_ahead_is_refused_at_once() {
+fn a_time_that_is_far_ahead_is_said_at_once_not_to_be_final() {
     let mut cluster = Cluster::led_by(A, Setup::of(3));
     let last = cluster.commit(transfer(1, 2, 5)).position;
-    let found = cluster.read(Query::PositionAt(now(&cluster) + seconds(60)));
-    assert!(
-        matches!(found, Found::NotFinal(NotFinal::Ahead(_))),
-        "{found:?}"
-    );
-    assert_eq!(
-        cluster.read(Query::PositionAt(Query::NO_END)),
-        Found::Position(last)
-    );
+    for call in reads_until(now(&cluster) + seconds(60)) {
+        let Ok(Reply::Read(answer)) = cluster.ask(B, call) else {
+            panic!("the read failed");
+        };
+        match answer.found {
+            Found::Position(at) => assert_eq!([at, answer.position], [last; 2]),
+            found => assert!(matches!(found, Found::NotFinal(NotFinal::Ahead(_)))),
+        }
+    }
 }

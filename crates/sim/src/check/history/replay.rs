@@ -414,6 +414,7 @@ impl<'a> Replay<'a> {
         }
         if let Some(time) = query.complete_through()
             && !matches!(found, Found::NotFinal(_))
+            && *found != Found::Position(*position)
         {
             let late = (self.log[self.done..].iter()).find(|it| shown_time(it) <= time);
             ensure!(
