@@ -58,6 +58,10 @@ and posts that were paid after a refusal or called refused after their payment.
 On the fixed replica it then failed 5 of 60 families, for two mistakes in the fixes themselves, which no written case had. `import` searched only from the first use of an ID that it had seen, and so missed the other bank's earlier post.
 And a post whose ID a different, refused transfer had used got the same answer as a post that was itself refused, so the commands gave it that transfer's refusal. The replica now gives `DUPLICATE_ID` as the first outcome there.
 
+The test first demanded that no command pays a post that any answer had called refused. Three more seeds each broke that once, in one way. A post was refused under a date, and asked about with none, which got that refusal.
+After the ID window, another sender's check of the undated post did not find the dated one, and the command paid it. Each refusal had said that the hold could still be posted, so the test asked for more than the guarantee.
+It now demands that only of a post whose refusal is in the log with the same date.
+
 ## What was deleted
 
 `approval grant` had its own search for earlier uses of a proposal's IDs, with its own rule for which of them the ledger would refuse. The replica now makes that search at every level, so only its refusal is relayed.

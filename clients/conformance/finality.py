@@ -125,7 +125,7 @@ def as_text(date: int) -> str:
 
 @dataclass(frozen=True)
 class Payment:
-    """An accepted entry of the log."""
+    """A transfer of the log that was decided. Most are accepted ones."""
 
     position: int
     owner: int
@@ -185,7 +185,7 @@ class Family:
     sent: list[Transfer] = field(default_factory=list)
     answers: list[Answer] = field(default_factory=list)
 
-    def faults(self, log: list[Payment]) -> Iterator[str]:
+    def faults(self, log: list[Payment], refusals: list[Payment]) -> Iterator[str]:
         """The answers that the whole log disproves."""
         payments = [it for it in log if it.transfer.id in self.ids]
         for answer in self.answers:
@@ -197,10 +197,12 @@ class Family:
                 yield f"{answer}, but the log lacks it"
             elif transfer.closes:
                 # A refused post frees nobody, since another sender can still close the hold. But a command knows of
-                # the others' posts, so it neither calls a paid one refused nor pays a refused one.
+                # the others' posts, so it calls no paid one refused, and pays none whose refusal is logged with its date.
                 if answer.said is Said.FREED and answer.is_checked_first:
                     disproof = [it for it in exact if it.position <= answer.position]
-                if answer.said is Said.FREED and transfer.kind == "post":
+                logged = (it for it in refusals if it.is_same(transfer) and it.transfer.date == transfer.date)
+                is_logged = any(it.position <= answer.position for it in logged)
+                if answer.said is Said.FREED and transfer.kind == "post" and is_logged:
                     disproof += [it for it in exact if it.position > answer.position and self.is_by_command(it)]
             elif answer.said is Said.FREED:
                 disproof = [it for it in payments if it.has_name_of(transfer)]
@@ -228,6 +230,7 @@ class Ledger:
                 settings = {"addresses": self.cluster.addresses, "deadline": DEADLINE_SECONDS, **files}
                 check_success(self.call(name, holder, "connect", settings))
         self.log: list[Payment] = []
+        self.refusals: list[Payment] = []
         self.position = 0
         accounts = [{"id": id, "bank": bank, "currency": "GBP"} for id, bank in BANK_OF.items()]
         self.do("operator", "create_accounts", [it | {"overdraft_limit": 10**12} for it in accounts])
@@ -251,8 +254,11 @@ class Ledger:
 
     def read_log(self) -> None:
         feed = self.do("bank-2", "feed", {"after": self.position})
-        accepted = (it for it in feed["entries"] if it.get("transfer") and it["outcome"] == "accepted")
-        self.log.extend(map(Payment.of, accepted))
+        for entry in (it for it in feed["entries"] if it.get("transfer")):
+            if entry["outcome"] == "accepted":
+                self.log.append(Payment.of(entry))
+            elif said_by_outcome(entry["outcome"]) is Said.FREED:
+                self.refusals.append(Payment.of(entry))
         self.position = feed["position"]
 
     def freeze(self, is_frozen: bool) -> None:
@@ -444,7 +450,7 @@ def main() -> int:
         families = Trial(ledger, arguments.seed).run(arguments.families)
     failed = 0
     for family in families:
-        if faults := list(family.faults(ledger.log)):
+        if faults := list(family.faults(ledger.log, ledger.refusals)):
             failed += 1
             print("FAILED:", *faults, "after these answers:", *family.answers, sep="\n  ")
     counts = Counter(it.said for family in families for it in family.answers)
