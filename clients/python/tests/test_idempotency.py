@@ -8,6 +8,7 @@ from signal import SIGKILL
 from uuid import UUID
 
 from cluster import Cluster
+from known_bug import known_bug
 
 import mendlog
 from mendlog import Account, Client
@@ -118,6 +119,13 @@ class DatesTest(unittest.TestCase):
                 self.assertRaises(mendlog.Invalid, client.statement, 1, since=time)
                 self.assertRaises(mendlog.Invalid, client.read_log, until=time)
                 self.assertRaises(mendlog.Invalid, client.position_at, time)
+
+    @known_bug("Invalid not raised")
+    def test_known_bug_s652_the_position_at_a_time_that_has_not_come_is_invalid(self) -> None:
+        with Cluster() as cluster, Client(cluster.addresses, deadline=60) as client:
+            client.create_accounts(ACCOUNTS)
+            with self.assertRaises(mendlog.Invalid):
+                client.position_at(datetime.now(timezone.utc) + timedelta(hours=1))
 
     def test_only_a_new_id_gets_todays_date_and_a_search_can_name_a_time(self) -> None:
         today = datetime.now(timezone.utc)
