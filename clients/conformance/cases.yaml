@@ -383,6 +383,9 @@ cases:
       - {as: bank-2, last_kept_position: 0, expect: $kept.position}
       - {as: bank-2, feed: {after: $kept.position}, expect: {entries: []}, save: after}
       - apply_controls: [{kind: open, incarnation: $after.incarnation}]
+      - apply_controls:
+          - {kind: set_limit, bank: null, limit: reconciled, value: $after.incarnation}
+          - {kind: set_limit, bank: 1, limit: reconciled, value: $after.incarnation}
       - in_incarnation: $after.incarnation
       - pay: *lost
       - as: bank-2
@@ -402,7 +405,13 @@ cases:
           - &random {id: $id-a, debit: 1, credit: 2, amount: 100}
         expect: [{error: {matching: precondition|unknown}}, {error: null}, {error: {matching: precondition|unknown}}]
       - {accounts: [2], expect: [{balance: 2}]}
-      - apply_controls: [{kind: set_limit, bank: 1, limit: reconciled, value: $after.incarnation}]
+      # A bank marks itself, and its undated IDs then wait only for the operator's mark.
+      - {as: bank-1, apply_controls: [{kind: set_limit, bank: 2, limit: reconciled, value: $after.incarnation}], expect: {error: denied}}
+      - as: bank-1
+        apply_controls: [{kind: set_limit, bank: null, limit: reconciled, value: $after.incarnation}]
+        expect: [{outcome: accepted}]
+      - {as: bank-1, pay: *random, expect: {error: precondition, message: {matching: until the operator has}}, eventually: true}
+      - apply_controls: [{kind: set_limit, bank: null, limit: reconciled, value: $after.incarnation}]
       - {as: bank-1, pay: *random}
       - {as: bank-1, pay: *queued, expect: {error: precondition}, eventually: true}
       - {as: bank-1, in_incarnation: $after.incarnation}

@@ -1,6 +1,6 @@
 # K30: a refusal that a restore gave up no longer holds its ID
 
-**Status:** fixed
+**Status:** open, for a clock that first runs fast in the lost entries
 
 **Found by** the project's own list of limitations, and shown on real processes by an independent test of the known bugs, by a model.
 
@@ -19,3 +19,12 @@ a refusal that no source has, that follows a hole or is on another branch, or th
 **The simulator's check** at first took a kept refusal's outcome and annex from the plan's own entry, so a plan that logged an accepted payment as refused would have passed. A review of the tests, by a model, found that.
 The sender must now have sent that transfer and annex, and its given-up receipt must have that outcome. That check was once removed when seeds failed, which hid [W220](W220.md).
 If the sender had no receipt when a plan was carried out, any refusal still passes. Closing that would take a replay of each given-up log through the model, which was not built.
+
+## At level 7
+
+Three ways past the fence were left: a sender that names the incarnation for a refused transfer, a bank that is marked too soon, and a date that was further ahead than the outage was long.
+Naming the incarnation no longer suffices, since an old transfer [waits for two marks](../restore-order.md), by which time it has been cancelled. A bank marks itself, so only it can do that too soon.
+The ledger now remembers each bank's lead, and doubts its dates by that much: `a_fast_clocks_transfer_waits_although_it_is_dated_after_the_opening`.
+
+A lead that first appears in the lost entries stays open. [The design](../restore-order.md#dates-that-are-ahead) has the two histories that the ledger cannot tell apart without stopping every bank.
+`known_bug_k30_a_clock_that_first_runs_fast_in_the_lost_entries_gets_a_retry_past_the_fence` shows it.

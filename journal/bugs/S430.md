@@ -25,3 +25,8 @@ that answer's position, so the recipe did not send the lost payment again. That 
 **Test.** `undoing_a_restore_brings_back_no_payment_once_the_banks_were_served_unless_the_operator_says_so` and `a_sender_that_missed_a_restore_which_was_undone_keeps_no_answer_from_after_it`
 
 **Cost.** An undo reads the later log from where the two part. It needs the flag even if nothing conflicts.
+
+## At level 7
+
+After an undo, every transfer [waits](../restore-order.md) until its bank has cancelled its failures, which shows any that now stands as paid. A replacement that the bank drops is cancelled too, and so is a failure like any other
+if the undo is itself undone. `after_an_undo_new_transfers_wait` shows the wait, and `banks_that_follow_the_recipe_pay_each_invoice_once_through_any_restores` goes back to any earlier incarnation.

@@ -13,3 +13,8 @@ and the recipe still had it send the replacement again.
 A bank that still follows the recipe of 0.5.0 can pay twice in this way.
 
 **Test.** None. The fix is in the recipe alone. A tester ran the new wording once with a lost void, and it paid once.
+
+## At level 7
+
+Changing the recipe's words did not fix this, as [U20](U20.md) and [U21](U21.md) showed. The post now [waits](../restore-order.md) until the payer has voided the hold again and marked itself, whichever recipe it follows.
+`a_post_waits_only_if_its_hold_is_old_and_still_open` shows that, and `banks_that_follow_the_recipe_pay_each_invoice_once_through_any_restores` covers lost expiries too.

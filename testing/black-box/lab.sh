@@ -219,13 +219,21 @@ revive() {
 
 pay_aside() { "$MENDLOG" pay --from 9030009 --to 9040009 --amount 1 --addresses "$addresses" --deadline 60s "$@" 2>&1; }
 
-# Pays as a sender that has not reconciled since a restore. A random ID may be a queued retry, so it is fenced until it
-# names the incarnation, and is then paid. A new version 7 ID needs nothing.
+# mark FLAGS: marks senders as reconciled with the present incarnation. None of the lab's senders replaces a failure.
+mark() {
+    "$MENDLOG" limits show --addresses "$addresses" --deadline 60s >/dev/null
+    local incarnation=$("$MENDLOG" status --addresses "$addresses" 2>/dev/null | awk '$1 == "incarnation:" { print $2 }')
+    "$MENDLOG" limits set --reconciled "$incarnation" --addresses "$addresses" --deadline 60s "$@" >/dev/null
+}
+
+# meets_fence ID: pays under an ID from before the opening. It may be a queued retry, so it is fenced until it names the
+# incarnation, and is then paid. A new version 7 ID needs nothing more.
 meets_fence() {
-    local id=$(cat /proc/sys/kernel/random/uuid) said account
+    local id=$1 said account
     for account in 9030009 9040009; do
         "$MENDLOG" account create $account --bank ${account::3} --currency XTS --overdraft-limit 1000 --addresses "$addresses" --deadline 60s
     done >/dev/null 2>&1
+    mark --bank 903 || return
     said=$(pay_aside --id "$id")
     [[ $said =~ "nothing ran: the ledger is in incarnation "([0-9]+) ]] && said=$(pay_aside --id "$id" --incarnation "${BASH_REMATCH[1]}") &&
         [[ $said = paid* ]] && said=$(pay_aside) || { echo "$said" && false; }
@@ -234,7 +242,7 @@ meets_fence() {
 # restore "0 2 5" [COMMAND]: cuts the power of all six, and restores the ledger from the archive and those replicas'
 # disks. It runs the command before it starts the new cluster.
 restore() {
-    local replica token salvage=()
+    local replica token salvage=() old_id=$("$MENDLOG" new-id)
     [ -z "$standbys" ] || judge keys verify_with_extended_keys || touch "$home/errors"
     each "$all" cut_power
     for replica in $all; do mv "$home/disk-$replica"/{data,lost}; done
@@ -246,8 +254,8 @@ restore() {
     token=$(restore_one 0 2>&1 | tee -a "$home/restores" | awk '/^TOKEN/ { print $2 }')
     { restore_one 0 --confirm "$token" --gone 0,1,2,3,4,5 && each "1 2 3 4 5" restore_one --confirm "$token"; } >>"$home/restores" 2>&1 &&
         ${2:-true} && rm -rf "$home"/disk-?/lost && seat_founders && each "0 1 2 3 4 5" act start && sleep 1 &&
-        "$MENDLOG" open --addresses "$addresses" --deadline 60s && open_membership && each "$standbys" tell behind || return
-    (sleep 3 && judge fenced meets_fence || touch "$home/errors") &
+        mark --marked-since 0 && "$MENDLOG" open --addresses "$addresses" --deadline 60s && open_membership && each "$standbys" tell behind || return
+    (sleep 3 && judge fenced meets_fence "$old_id" || touch "$home/errors") &
     work+=($!)
 }
 

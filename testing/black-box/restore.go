@@ -158,6 +158,15 @@ func (r *Restore) checkClosedUntilOpened() {
 	if r.Ask(callOf(payment), callLimit, payment, new(api.WriteResponse)) {
 		r.Break(Restored, "a payment was answered before the ledger was opened")
 	}
+	var marks []*api.Control
+	for bank := range uint32(memberBanks + 1) {
+		mark := &api.SetLimit{Limit: api.Limit_LIMIT_RECONCILED, Value: &r.after.Incarnation}
+		if bank != operator {
+			mark.Bank = &bank
+		}
+		marks = append(marks, &api.Control{Kind: &api.Control_SetLimit{SetLimit: mark}})
+	}
+	opener.sendControl(marks...)
 	name := opener.nextName()
 	open := &api.Control{Kind: &api.Control_Open{Open: &api.Open{Incarnation: r.after.Incarnation}}}
 	request := &api.ApplyControlsRequest{ClientId: name.Client, RequestNumber: name.Number, Controls: []*api.Control{open}}

@@ -143,7 +143,8 @@ func (c *Client) CreateAccounts(ctx context.Context, accounts ...*api.Account) (
 	})
 }
 
-// ApplyControls applies from 1 to 10,000 controls together. Check each receipt. A bank may send only SetReceiving.
+// ApplyControls applies from 1 to 10,000 controls together. Check each receipt. A bank may send only SetReceiving, and
+// a SetLimit of its own LIMIT_RECONCILED.
 func (c *Client) ApplyControls(ctx context.Context, controls ...*api.Control) ([]Receipt, error) {
 	return c.write(ctx, api.LedgerService_ApplyControls_FullMethodName, &api.ApplyControlsRequest{
 		ClientId: c.id, RequestNumber: c.requests.Add(1), Controls: controls,

@@ -7,7 +7,7 @@ pub const TRAILER: &str = "mendlog-reason";
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub enum Reason {
-    /// A restore's fence has stopped a write that names no incarnation, or another.
+    /// A restore's fence has stopped a write that names no incarnation or another, or that must wait for a mark.
     Fenced,
     /// The ledger's level is too low for the call, or cannot be raised yet.
     Level,

@@ -130,8 +130,8 @@ impl Error {
             Invalid(_) => self.exit(Exit::Usage),
             NotFound(_) => self.exit(Exit::NotFound),
             Precondition(why) if is(why, Reason::Fenced) => self
-                .help("nothing has moved, and no ID is used; if your records show no refusal, run this again with --incarnation")
-                .help("for new payments with random IDs, the operator can run `mendlog limits set --reconciled` once you have dropped your queued retries"),
+                .help("nothing has moved, and no ID is used; follow \"After a restore\" in docs/clients.md")
+                .help("cancel your failed transfers, run `mendlog limits set --reconciled INCARNATION`, and then send the rest again with --incarnation"),
             Precondition(why) if is(why, Reason::Level) => self.help("`mendlog status` shows the ledger's level, and the level that each replica offers"),
             Precondition(why) if is(why, Reason::NoQuorumLeft) => self.exit(Exit::Refused),
             Precondition(why) if is(why, Reason::NameTheBank) => self.help("give that bank's number as --sender, or `operator` for only what the operator sent first").exit(Exit::Usage),

@@ -263,7 +263,7 @@ impl Client {
     }
 
     /// Applies from 1 to 10,000 controls, which take effect together. A bank may send only
-    /// [`Control::SetReceiving`].
+    /// [`Control::SetReceiving`], and a [`Control::SetLimit`] of its own [mark](crate::Limit::Reconciled).
     pub async fn apply_controls(&self, controls: Vec<Control>) -> Result<Receipts> {
         check_all(&controls, Control::check)?;
         self.write(Items::Controls(controls)).await

@@ -17,7 +17,7 @@ use crate::{
 /// An instruction to the ledger from the operator, or from the cluster itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Control {
-    /// Changes one limit.
+    /// Changes one limit. From level 7, a bank may set its own [`Limit::Reconciled`].
     SetLimit(SetLimit),
     /// Marks a restore from the archive, which begins a new incarnation of the log. The ledger then
     /// refuses writes until [`Self::Open`]. Only `mendlog restore` logs this control.
@@ -131,7 +131,7 @@ pub enum Control {
         /// The bank's new status.
         status: BankStatus,
     },
-    /// Changes a bank's [`Receiving`](crate::Receiving). It is the one control that a bank may send,
+    /// Changes a bank's [`Receiving`](crate::Receiving). A bank may send it
     /// for itself. A choice that is `None` stays as it is.
     SetReceiving {
         /// The bank.
@@ -222,6 +222,13 @@ impl Control {
     pub fn is_permitted_to(&self, caller: Caller) -> bool {
         caller == Caller::Operator
             || matches!(*self, Self::SetReceiving { bank, .. } if caller == Caller::Bank(bank))
+            || self.is_banks_own_mark(caller)
+    }
+
+    /// Whether `caller` is a bank, and this sets its own [`Limit::Reconciled`].
+    pub fn is_banks_own_mark(&self, caller: Caller) -> bool {
+        matches!(*self, Self::SetLimit(it)
+            if it.limit == Limit::Reconciled && it.bank.map(Caller::Bank) == Some(caller))
     }
 
     /// The account that this control changes, if any.

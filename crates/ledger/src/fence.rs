@@ -1,22 +1,30 @@
-//! Keeps a queued retry from paying a transfer whose refusal a restore has given up.
+//! Keeps an invoice from being paid twice when a restore has given up a transfer's failure.
 //!
 //! A refusal is final, so its sender may have paid under a new ID since. If no source has the refusal,
 //! the restored ledger cannot tell that transfer from one that was accepted and lost, or that never
-//! arrived. Only the sender can. So a transfer that may be older than the restore runs only if its
-//! request names the new incarnation, which nothing that was queued before the restore can do.
+//! arrived. Only the sender can. So the fence makes two tests of a transfer that may be older than the restore:
+//!
+//! - **Its request must name the new incarnation,** which nothing that was queued before the restore can do.
+//! - From level 7, **it waits until the operator and the debited bank are marked** as
+//!   [reconciled](Limit::Reconciled), which each does once it has cancelled its failures. Either may have
+//!   been told of the failure, while the other holds an unanswered copy. A post of an old hold waits too,
+//!   since the hold's void or expiry may be lost.
+//!
+//! After an unproven tail or an undo, a failure may already stand as paid. Its replacement may be new, so
+//! every transfer then waits for the marks. `ledger/waiting.rs` has the parts that need accounts and holds.
 //!
 //! A fenced request is not logged, and so uses no ID. But the replica lets it through if the ledger is sure to
 //! refuse its old transfers as repeats.
 
 use std::time::Duration;
 
-use mendlog_base::Timestamp;
+use mendlog_base::{Position, Timestamp};
 
-use crate::{Caller, Limit, Limits, MAX_DATE_LEAD, Request, Restores, Step, Transfer};
+use crate::date_leads::TOLERATED_LEAD;
+use crate::{
+    BankId, Caller, Limit, Limits, MAX_DATE_LEAD, Request, Restores, Step, Transfer, TransferKind,
+};
 
-/// A date further ahead of the clock than this shows nothing, since it may have been as far ahead when
-/// the transfer was first sent.
-const TOLERATED_LEAD: Duration = Duration::from_secs(1);
 /// How much of its time a version 7 ID leaves out.
 const ID_DATE_GRAIN: Duration = Duration::from_millis(1);
 
@@ -68,46 +76,122 @@ impl Restores {
         limits: &Limits,
         now: Timestamp,
     ) -> impl Iterator<Item = Transfer> {
-        let opened_at = self.fenced_until();
-        let bank = match request.id().caller {
-            Caller::Bank(bank) => Some(bank),
-            Caller::Operator => None,
-        };
-        let reconciled = limits.setting(bank, Limit::Reconciled);
-        let has_reconciled = reconciled.is_some_and(|it| self.has_lost_nothing_since(it));
-        let is_new = move |transfer: &Transfer| {
-            let named_date = transfer.created_at.filter(|_| transfer.named_by_date);
-            let date = transfer.id.date().or(named_date);
-            // Any such date was too far ahead for the old ledger to run the transfer.
-            let is_beyond_doubt = |date| opened_at.is_some_and(|it| date > it + MAX_DATE_LEAD);
-            match date.filter(|&it| it <= now + TOLERATED_LEAD || is_beyond_doubt(it)) {
-                Some(date) => opened_at.is_some_and(|it| date + ID_DATE_GRAIN > it),
-                None => has_reconciled,
-            }
-        };
+        let fence = self.fence.map(|it| it.restored_at);
+        let is_marked = fence.is_some_and(|it| self.is_marked(request.id().caller, limits, it));
         let operations = self.fence.into_iter().flat_map(|_| request.operations());
         let transfers = operations.filter_map(|it| it.as_transfer().copied());
-        transfers.filter(move |it| !is_new(it))
+        transfers.filter(move |it| !self.is_new(it, now).unwrap_or(is_marked))
+    }
+
+    /// Whether some of a request might have to wait for marks. If so, only the ledger can tell.
+    pub fn may_wait(&self, request: &Request, limits: &Limits, now: Timestamp) -> bool {
+        if self.waits.is_none() || request.step() == Step::Proposes {
+            return false;
+        }
+        let bank = bank_of(request.id().caller);
+        let mut since = None;
+        for transfer in request
+            .operations()
+            .filter_map(|it| it.as_transfer().copied())
+        {
+            let needed = self.needs_marks_since(&transfer, bank, now);
+            if needed.is_some() && transfer.kind.closes().is_some() {
+                return true;
+            }
+            since = since.max(needed);
+        }
+        since.is_some_and(|since| bank.is_none_or(|it| self.awaited(it, limits, since).is_some()))
+    }
+
+    /// The restore since which the operator and the debited `bank` must have been marked, if they must.
+    /// A post needs that only if its hold is old. Without `bank`, the answer is the strictest for any bank.
+    pub(crate) fn needs_marks_since(
+        &self,
+        transfer: &Transfer,
+        bank: Option<BankId>,
+        now: Timestamp,
+    ) -> Option<Position> {
+        let (waits, fence) = self.waits.zip(self.fence)?;
+        let opened_at = fence.opened_at.unwrap_or_default();
+        let latest_old_date = || match bank {
+            Some(bank) => self.leads.latest_date(bank, opened_at),
+            None => self.leads.latest_of_any(opened_at),
+        };
+        // The ledger runs a version 7 ID that is further ahead than it allows as an undated one.
+        let is_trusted =
+            |date| date + ID_DATE_GRAIN > latest_old_date() && date <= now + MAX_DATE_LEAD;
+        let is_new = || {
+            self.is_new(transfer, now) == Some(true) && name_date(transfer).is_some_and(is_trusted)
+        };
+        match transfer.kind {
+            TransferKind::Void { .. } | TransferKind::Expire { .. } | TransferKind::Note => None,
+            TransferKind::Post { .. } => waits.old_holds_until.map(|_| fence.restored_at),
+            _ if is_new() => waits.doubted_at,
+            _ => Some(fence.restored_at),
+        }
+    }
+
+    /// Which of `bank` and the operator has not been marked since the restore at `since`, if either.
+    pub(crate) fn awaited(&self, bank: BankId, limits: &Limits, since: Position) -> Option<Caller> {
+        let mut senders = [Caller::Bank(bank), Caller::Operator].into_iter();
+        senders.find(|&it| !self.is_marked(it, limits, since))
+    }
+
+    /// Whether `sender` has been marked since the restore at `since`.
+    pub(crate) fn is_marked(&self, sender: Caller, limits: &Limits, since: Position) -> bool {
+        let mark = limits.setting(bank_of(sender), Limit::Reconciled);
+        mark.is_some_and(|it| self.began_since(it, since))
+    }
+
+    /// Whether a transfer was made after the opening, or `None` if its name does not show that.
+    fn is_new(&self, transfer: &Transfer, now: Timestamp) -> Option<bool> {
+        let opened_at = self.fenced_until();
+        let date = name_date(transfer)?;
+        // Any such date was too far ahead for the old ledger to run the transfer.
+        let is_beyond_doubt = opened_at.is_some_and(|it| date > it + MAX_DATE_LEAD);
+        // A date that is ahead of the clock may have been as far ahead when it was first sent.
+        let is_telling = date <= now + TOLERATED_LEAD || is_beyond_doubt;
+        is_telling.then(|| opened_at.is_some_and(|it| date + ID_DATE_GRAIN > it))
     }
 
     /// Whether `incarnation` is the present one, or only recoveries that gave nothing up have followed it.
-    fn has_lost_nothing_since(&self, incarnation: u64) -> bool {
-        let mut forks = self.forks.iter();
+    pub(crate) fn has_lost_nothing_since(&self, incarnation: u64) -> bool {
         incarnation == self.incarnation()
-            || self.fence.is_some_and(|fence| {
-                forks.any(|it| it.position >= fence.restored_at && it.incarnation == incarnation)
-            })
+            || (self.fence).is_some_and(|fence| self.began_since(incarnation, fence.restored_at))
     }
+
+    /// Whether this log's entry at `position`, or a later one, began `incarnation`.
+    fn began_since(&self, incarnation: u64, position: Position) -> bool {
+        let mut later = self
+            .forks
+            .iter()
+            .rev()
+            .take_while(|it| it.position >= position);
+        later.any(|it| it.incarnation == incarnation)
+    }
+}
+
+fn bank_of(sender: Caller) -> Option<BankId> {
+    match sender {
+        Caller::Bank(bank) => Some(bank),
+        Caller::Operator => None,
+    }
+}
+
+/// The date that is part of a transfer's name, if it has one.
+fn name_date(transfer: &Transfer) -> Option<Timestamp> {
+    let named_date = transfer.created_at.filter(|_| transfer.named_by_date);
+    transfer.id.date().or(named_date)
 }
 
 #[cfg(test)]
 mod tests {
-    use mendlog_base::{Hash, Position};
+    use mendlog_base::Hash;
 
     use super::*;
     use crate::{
-        AccountId, BankId, ClientId, CursorLimits, Operation, Reference, RequestId, Restored,
-        SetLimit, TransferId, TransferKind,
+        AccountId, ClientId, CursorLimits, Operation, Reference, RequestId, Restored, SetLimit,
+        TransferId,
     };
 
     const SECOND: u64 = 1_000_000_000;

@@ -26,6 +26,7 @@ mod chunks;
 mod clients;
 mod codec;
 mod control;
+mod date_leads;
 mod denials;
 mod expiry;
 mod fence;

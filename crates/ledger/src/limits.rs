@@ -79,8 +79,8 @@ pub enum Limit {
     /// From level 6, 1 if a sender's undated IDs are taken as new although a lower level may have
     /// forgotten a use of them.
     UnverifiableIds = 132,
-    /// From level 6, the incarnation with which a sender has reconciled its records, so that its undated
-    /// IDs pass [the fence](crate::Passage). The default is the operator's own, and no bank inherits it.
+    /// From level 6, the incarnation with which a sender has reconciled its records: its *mark*,
+    /// which [the fence](crate::Passage) waits for. The default is the operator's own, and no bank inherits it.
     Reconciled = 140,
     /// From level 6, how many closed cycles may be unsettled. While it is above 0, a close leaves a
     /// [`Debt`](crate::Debt) for each net debit. This limit is cluster-wide, and cannot be set for one bank.

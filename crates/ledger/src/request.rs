@@ -274,7 +274,11 @@ impl Request {
             Some(_) => Level::V4,
             None => Level::FIRST,
         };
-        let levels = self.controls().map(|control| control.level());
+        let level = |control: Control| match control.is_banks_own_mark(self.id.caller) {
+            true => Level::V7,
+            false => control.level(),
+        };
+        let levels = self.controls().map(level);
         levels.fold(least, Level::max)
     }
 

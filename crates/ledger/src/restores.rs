@@ -8,7 +8,13 @@
 
 use mendlog_base::{Position, Timestamp, varint};
 
-use crate::{IncarnationFlags, Outcome, Restored};
+use crate::date_leads::{DateLead, DateLeads};
+use crate::{BankId, IncarnationFlags, Outcome, Restored};
+
+// In a snapshot, these stand for the position in a row that is no restore.
+const WAITS_ROW: Position = Position(u64::MAX - 2);
+const OLD_HOLDS_ROW: Position = Position(u64::MAX - 1);
+const LEAD_ROW: Position = Position(u64::MAX);
 
 /// One restore, as the ledger remembers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +37,18 @@ pub(crate) struct Fence {
     pub opened_at: Option<Timestamp>,
 }
 
+/// What decides which transfers [wait for marks](crate::fence). A ledger has this once its fence has
+/// been opened at level 7.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Waits {
+    /// [`Restores::doubts`] at the last opening.
+    pub doubts: u64,
+    /// The position of the last restore after which a failed transfer may have stood as paid.
+    pub doubted_at: Option<Position>,
+    /// The latest deadline of the holds that were open at the last opening, until it has passed.
+    pub old_holds_until: Option<Timestamp>,
+}
+
 /// The history of restores. A ledger that has never been restored is open, in incarnation 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Restores {
@@ -40,6 +58,8 @@ pub struct Restores {
     /// name, each with the last position that it shares. See [`CursorLimits`](crate::CursorLimits).
     pub(crate) limits: Vec<(u64, Position)>,
     pub(crate) fence: Option<Fence>,
+    pub(crate) waits: Option<Waits>,
+    pub(crate) leads: DateLeads,
     pub(crate) closed: bool,
 }
 
@@ -236,30 +256,113 @@ impl Restores {
         Outcome::Accepted
     }
 
+    /// Makes old transfers wait for marks, from the first opening after a fence was raised.
+    pub(crate) fn begin_waits(&mut self, old_holds_until: Option<Timestamp>) {
+        let doubts = self.doubts();
+        let doubted_at = match doubts > self.waits.map_or(0, |it| it.doubts) {
+            true => self.fence.map(|it| it.restored_at),
+            false => self.waits.and_then(|it| it.doubted_at),
+        };
+        self.waits = Some(Waits {
+            doubts,
+            doubted_at,
+            old_holds_until,
+        });
+    }
+
+    /// A number that grows with each plan that keeps an unproven tail, or that undoes another plan.
+    /// Only such a plan can keep a payment whose sender was told that it had failed.
+    fn doubts(&self) -> u64 {
+        let tails = self.forks.iter().filter(|it| it.flags().unproven > 0);
+        // A restore that only went back beyond another has kept nothing that the other lacked.
+        let is_undone = |&&(other, shared): &&(u64, Position)| {
+            let mut forks = self.forks.iter();
+            !forks.any(|it| it.incarnation > other && it.position <= shared + 1)
+        };
+        (tails.count() + self.limits.iter().filter(is_undone).count()) as u64
+    }
+
     /// Appends the last part of a snapshot: the number of restores with the `closed` flag in the
     /// low bit, and then each restore. Each limit follows, and is counted, as a restore to
-    /// incarnation 0. Any fence comes last, as a restore at position 0. Appends nothing if the ledger has never been restored.
+    /// incarnation 0. Any fence follows as a restore at position 0, and then the rows of level 7.
+    /// Appends nothing if there is no row.
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
-        if self.forks.is_empty() {
-            return;
-        }
-        let rows = (self.forks.len() + self.limits.len() + self.fence.iter().len()) as u64;
-        varint::put(out, rows << 1 | u64::from(self.closed));
         let limits = self.limits.iter().map(|&(parent, position)| Fork {
             position,
             incarnation: 0,
             parent,
         });
-        let fence = self.fence.map(|it| Fork {
-            position: Position(0),
-            incarnation: it.restored_at.0,
-            parent: it.opened_at.map_or(0, |time| time.0),
-        });
-        for fork in self.forks.iter().copied().chain(limits).chain(fence) {
+        let mut rows = Vec::from_iter(self.forks.iter().copied().chain(limits));
+        let mut add = |position, incarnation, parent| {
+            rows.push(Fork {
+                position,
+                incarnation,
+                parent,
+            })
+        };
+        if let Some(fence) = self.fence {
+            let opened_at = fence.opened_at.unwrap_or_default();
+            add(Position(0), fence.restored_at.0, opened_at.0);
+        }
+        if let Some(waits) = self.waits {
+            add(
+                WAITS_ROW,
+                waits.doubts,
+                waits.doubted_at.unwrap_or_default().0,
+            );
+            if let Some(until) = waits.old_holds_until {
+                add(OLD_HOLDS_ROW, 0, until.0);
+            }
+        }
+        for (bank, lead) in &self.leads.0 {
+            let bank_and_seconds = u64::from(bank.0) << 32 | u64::from(lead.seconds);
+            add(LEAD_ROW, bank_and_seconds, lead.seen_at.0);
+        }
+        if rows.is_empty() {
+            return;
+        }
+        varint::put(out, (rows.len() as u64) << 1 | u64::from(self.closed));
+        for fork in rows {
             for number in [fork.position.0, fork.incarnation, fork.parent] {
                 varint::put(out, number);
             }
         }
+    }
+
+    /// Adds the next row that [`Self::encode`] wrote. Returns false if the row cannot come there.
+    pub(crate) fn add_row(&mut self, row: Fork) -> bool {
+        let has_only_forks_and_limits = self.fence.is_none() && self.leads.0.is_empty();
+        let is_next_fork = self.limits.is_empty() && Some(row.position) > self.restored_at();
+        let last = (row.parent > 0).then_some(row.parent);
+        match (row.position, &mut self.waits) {
+            (LEAD_ROW, _) => {
+                let lead = DateLead {
+                    seconds: row.incarnation as u32,
+                    seen_at: Timestamp(row.parent),
+                };
+                let bank = BankId((row.incarnation >> 32) as u32);
+                self.leads.0.insert(bank, lead);
+            }
+            (OLD_HOLDS_ROW, Some(waits)) => waits.old_holds_until = last.map(Timestamp),
+            (WAITS_ROW, None) if self.fence.is_some() => {
+                self.waits = Some(Waits {
+                    doubts: row.incarnation,
+                    doubted_at: last.map(Position),
+                    old_holds_until: None,
+                })
+            }
+            _ if row.position >= WAITS_ROW || !has_only_forks_and_limits => return false,
+            _ if row.incarnation == 0 => self.limits.push((row.parent, row.position)),
+            (Position(0), _) => {
+                self.fence = Some(Fence {
+                    restored_at: Position(row.incarnation),
+                    opened_at: last.map(Timestamp),
+                })
+            }
+            _ if is_next_fork => self.forks.push(row),
+            _ => return false,
+        }
+        true
     }
 }
 
@@ -422,13 +525,38 @@ mod tests {
         let mut restores = restored(&[(101, 7, 0), (201, u64::MAX, 7)]);
         restores.raise_fence();
         restores.open(u64::MAX, Timestamp(5));
-        ledger.restores = restores.into();
-        let scan = ledger.begin_scan(0);
-        let mut bytes = Vec::new();
-        assert!(ledger.scan(scan, &mut bytes, usize::MAX));
-        let mut loader = crate::SnapshotLoader::new(2);
-        loader.feed(&bytes).unwrap();
-        assert_eq!(loader.finish().unwrap().restores, ledger.restores);
+        let in_doubt = Waits {
+            doubts: 3,
+            doubted_at: Some(Position(101)),
+            old_holds_until: Some(Timestamp(9)),
+        };
+        let ordinary = Waits {
+            doubts: 0,
+            doubted_at: None,
+            old_holds_until: None,
+        };
+        let with = |waits| Restores {
+            waits,
+            ..restores.clone()
+        };
+        let mut cases = vec![with(None), with(Some(ordinary)), with(Some(in_doubt))];
+        for mut with_lead in [Restores::default(), with(Some(in_doubt))] {
+            let lead = DateLead {
+                seconds: 1024,
+                seen_at: Timestamp(3),
+            };
+            with_lead.leads.0.insert(BankId(u32::MAX), lead);
+            cases.push(with_lead);
+        }
+        for restores in cases {
+            ledger.restores = restores.into();
+            let scan = ledger.begin_scan(0);
+            let mut bytes = Vec::new();
+            assert!(ledger.scan(scan, &mut bytes, usize::MAX));
+            let mut loader = crate::SnapshotLoader::new(2);
+            loader.feed(&bytes).unwrap();
+            assert_eq!(loader.finish().unwrap().restores, ledger.restores);
+        }
     }
 
     #[test]

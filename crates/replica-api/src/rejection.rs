@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Level, ReplicaSet};
+use mendlog_ledger::Caller;
 
 /// Why a [`Call`](crate::Call) failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
@@ -107,6 +108,20 @@ pub enum Rejection {
         "timeout_seconds of a hold must be from 1 to 2592000, which is 30 days, unless it repeats a loaded hold; nothing ran"
     )]
     HoldTooLong,
+    /// A transfer of the request must wait until this sender is marked as reconciled with this incarnation,
+    /// which is the present one. Clients get `FAILED_PRECONDITION`. No replica sends this to another.
+    #[error(
+        "nothing ran: the ledger is in incarnation {0}, and a transfer must wait until {who} has cancelled its failed transfers and marked itself as reconciled with that incarnation; keep the IDs, and send it again then",
+        who = name_of(*.1)
+    )]
+    Unreconciled(u64, Caller),
+}
+
+fn name_of(sender: Caller) -> String {
+    match sender {
+        Caller::Operator => "the operator".to_owned(),
+        Caller::Bank(bank) => format!("bank {}", bank.0),
+    }
 }
 
 /// Which queue or quota had no room for a call.
@@ -214,6 +229,7 @@ impl Rejection {
             | Self::NotAnchored
             | Self::EarlyIdsUnchecked
             | Self::Fenced(_)
+            | Self::Unreconciled(..)
             | Self::HoldTooLong
             | Self::ForgedReturn => false,
         }
@@ -221,7 +237,7 @@ impl Rejection {
 
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
-    pub const ALL: [Self; 36] = [
+    pub const ALL: [Self; 37] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -258,6 +274,7 @@ impl Rejection {
         Self::Fenced(0),
         Self::NotLoading,
         Self::HoldTooLong,
+        Self::Unreconciled(0, Caller::Operator),
     ];
 
     /// The value of the `reason` label in metrics and log lines.
@@ -299,6 +316,7 @@ impl Rejection {
             Self::Fenced(_) => "fenced",
             Self::NotLoading => "not_loading",
             Self::HoldTooLong => "hold_too_long",
+            Self::Unreconciled(..) => "unreconciled",
         }
     }
 }

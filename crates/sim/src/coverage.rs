@@ -482,7 +482,7 @@ impl Mark {
             Rejection::LevelNotOffered(_)
             | Rejection::NotAnchored
             | Rejection::EarlyIdsUnchecked => Self::RefusedRaise,
-            Rejection::Fenced(_) => Self::RefusedFenced,
+            Rejection::Fenced(_) | Rejection::Unreconciled(..) => Self::RefusedFenced,
             Rejection::NotLoading => Self::RefusedNotLoading,
             Rejection::LevelTooLow(_) | Rejection::HoldTooLong => Self::RefusedUnavailable,
             Rejection::ForgedReturn => {

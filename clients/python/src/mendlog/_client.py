@@ -164,7 +164,10 @@ class Client:
         return self._write(request)
 
     def apply_controls(self, controls: Iterable[api.Control]) -> list[Receipt]:
-        """Applies from 1 to 10,000 controls, such as `set_limit`, all together. A bank may send only `set_receiving`."""
+        """Applies from 1 to 10,000 controls, such as `set_limit`, all together.
+
+        A bank may send only `set_receiving`, and a `set_limit` of its own `LIMIT_RECONCILED`.
+        """
         request = api.ApplyControlsRequest(client_id=self._id, request_number=self._next(), controls=controls)
         return self._write(request)
 

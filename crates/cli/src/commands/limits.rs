@@ -1,13 +1,13 @@
 //! `mendlog limits`: shows and changes the limits on each bank's use of the cluster.
 
-use mendlog_client::{BankLimits, Change, Control, Limit, Outcome};
+use mendlog_client::{BankLimits, Change, Client, Control, Limit, Outcome};
 use serde::Serialize;
 
 use super::account::parse_bank;
 use super::controls::describe;
 use super::spelling::Spelling;
 use crate::connect::Cluster;
-use crate::error::Result;
+use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
 use crate::proposing::{Proposing, needs_approval, propose};
 
@@ -43,7 +43,7 @@ struct Show {
     cluster: Cluster,
 }
 
-/// Change a bank's limits, or the defaults; only the operator may
+/// Change a bank's limits, or the defaults; only the operator may, apart from a bank's own --reconciled
 #[derive(clap::Args)]
 #[command(after_help = "\
 Each value is a number, or `default` to undo an earlier change. 0 allows none.
@@ -52,7 +52,8 @@ Limits that are not named stay as they are. Lowering a limit closes no hold.
 Examples:
   mendlog limits set --bank 7 --open-holds 5000000 --reserved-holds 1000000
   mendlog limits set --default --transfers-per-second 50000
-  mendlog limits set --bank 7 --open-holds default")]
+  mendlog limits set --bank 7 --open-holds default
+  mendlog limits set --reconciled 281474976710656")]
 struct Set {
     #[command(flatten)]
     target: Target,
@@ -69,14 +70,18 @@ struct Set {
 }
 
 #[derive(clap::Args)]
-#[group(required = true, multiple = false)]
+#[group(multiple = false)]
 struct Target {
-    /// The bank whose limits change
-    #[arg(long, value_parser = parse_bank)]
-    bank: Option<u32>,
+    /// The bank whose limits change, or several with commas between them
+    #[arg(long, value_parser = parse_bank, value_delimiter = ',')]
+    bank: Vec<u32>,
     /// Change the defaults, which apply wherever a bank has no value of its own
     #[arg(long)]
     default: bool,
+    /// With --reconciled alone, mark the operator and each bank whose mark is this incarnation or a later
+    /// one. With 0, mark them all. If a restore has lost anything, this can pay an invoice twice
+    #[arg(long, value_name = "INCARNATION", requires = "reconciled")]
+    marked_since: Option<u64>,
 }
 
 #[derive(clap::Args)]
@@ -118,8 +123,8 @@ struct Values {
     /// one of those is then paid again, unless it has its first date
     #[arg(long, value_name = "0|1", value_parser = parse_value)]
     unverifiable_ids: Option<Value>,
-    /// After a restore, the incarnation with which the bank has reconciled its records and dropped its
-    /// queued retries, so that its random IDs pass again. With --default, it is for the operator alone
+    /// After a restore, the incarnation in which the sender has cancelled its failed transfers, so that its
+    /// transfers stop waiting. Without --bank, it marks the caller alone
     #[arg(long, value_name = "INCARNATION", value_parser = parse_value)]
     reconciled: Option<Value>,
     /// For how many days a payment can be returned; only with --default
@@ -196,21 +201,26 @@ async fn set(
             values.attachment_bytes_per_second,
         ),
     ];
-    let control = |(limit, value): (Limit, Option<Value>)| {
-        value.map(|Value(value)| Control::SetLimit {
-            bank: target.bank,
-            limit,
-            value,
-        })
-    };
-    let controls: Vec<Control> = named.into_iter().filter_map(control).collect();
+    let changes = named.into_iter().filter_map(|it| Some((it.0, it.1?.0)));
+    let changes = Vec::from_iter(changes);
+    let is_only_a_mark = changes.iter().all(|it| it.0 == Limit::Reconciled);
+    if target.bank.is_empty() && !target.default && !is_only_a_mark {
+        let problem = "only --reconciled can be set without --bank or --default";
+        return Err(Error::new(problem).exit(Exit::Usage));
+    }
     // A mistyped bank's limits can still be undone.
-    if named.iter().any(|it| matches!(it.1, Some(Value(Some(_))))) {
-        spelling
-            .check(&cluster, target.bank.as_slice(), None)
-            .await?;
+    if changes.iter().any(|it| it.1.is_some()) {
+        spelling.check(&cluster, &target.bank, None).await?;
     }
     let client = cluster.client()?;
+    if let Some(Value(Some(mark @ 1..))) = values.reconciled {
+        check_mark(&client, mark).await?;
+    }
+    let mut controls = Vec::new();
+    for bank in target.senders(&client).await? {
+        let control = |&(limit, value)| Control::SetLimit { bank, limit, value };
+        controls.extend(changes.iter().map(control));
+    }
     if proposing.propose {
         return propose(&client, Change::Controls(controls), format).await;
     }
@@ -228,6 +238,48 @@ async fn set(
     format.print_written(&applied.collect::<Vec<_>>(), |all| {
         all.iter().map(line).collect::<Vec<_>>().join("\n")
     })
+}
+
+impl Target {
+    /// The banks whose limits change, with `None` for the defaults or the operator.
+    async fn senders(&self, client: &Client) -> Result<Vec<Option<u32>>> {
+        if self.default {
+            return Ok(vec![None]);
+        }
+        if !self.bank.is_empty() {
+            return Ok(self.bank.iter().copied().map(Some).collect());
+        }
+        // The caller's own limits come first.
+        let limits = client.limits(None).await?;
+        let senders = match self.marked_since {
+            None => Vec::from_iter(limits.first().map(|it| it.bank)),
+            Some(0) => {
+                let banks = client.positions(None).await?.banks.into_iter();
+                banks.map(|it| Some(it.bank)).chain([None]).collect()
+            }
+            // A later incarnation has a higher number.
+            Some(since) => {
+                let marked = (limits.iter()).filter(|it| it.get(Limit::Reconciled) >= Some(since));
+                marked.map(|it| it.bank).collect()
+            }
+        };
+        match senders.is_empty() {
+            true => Err(Error::new("nothing was changed: nobody has such a mark")),
+            false => Ok(senders),
+        }
+    }
+}
+
+/// Refuses a mark that is mistyped or from before another restore, which would let nothing through.
+async fn check_mark(client: &Client, mark: u64) -> Result {
+    let present = client.incarnation().await?;
+    if mark == present {
+        return Ok(());
+    }
+    Err(
+        Error::new(format!("nothing was changed: the ledger is not in incarnation {mark}"))
+            .help("if it has been restored or recovered again, start again from the first step of \"After a restore\" in docs/clients.md"),
+    )
 }
 
 fn table(banks: &[BankLimits]) -> String {

@@ -1,11 +1,12 @@
 //! Tests of what the commands tell a bank around a restore, and of the recipe that banks follow.
 
+mod recipe;
 mod undone;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use mendlog_client::{AccountId, Client, Entry, Error, Outcome, Transfer, Uuid};
 use rustix::process::Signal;
@@ -38,14 +39,14 @@ fn archive_flag(cluster: &Cluster) -> String {
 }
 
 /// Waits until the archive has the whole log, loses the disk, restores to `target`, and opens. The
-/// operator then gives its word that it has reconciled.
+/// operator then marks itself and every bank.
 pub async fn restore(cluster: &mut Cluster, target: &str) {
     wait_until_archived(cluster).await;
     cluster.kill([0]);
     restore_closed(cluster, target);
     cluster.run("open").assert_ok();
     let incarnation = cluster.client().incarnation().await.unwrap();
-    let word = format!("limits set --default --reconciled {incarnation}");
+    let word = format!("limits set --reconciled {incarnation} --marked-since 0");
     cluster.run(&word).assert_ok();
 }
 
@@ -193,19 +194,21 @@ async fn the_commands_send_nothing_that_may_be_older_than_a_restore_unless_told_
     let queued = [pay(1, 2, 5).id, Uuid::new_v4()];
     let kept = cluster.client().pay(pay(1, 2, 1)).await.unwrap();
     restore(&mut cluster, &format!("--to-position {kept}")).await;
-    cluster
-        .run("limits set --default --reconciled 0")
-        .assert_ok();
     let incarnation = cluster.client().incarnation().await.unwrap();
+    let mark = |value| cluster.run(&format!("limits set --default --reconciled {value}"));
     fs::write(cluster.root().join("pay.csv"), "from,to,amount\n1,2,5\n").unwrap();
     let pays = queued.map(|id| format!("pay --from 1 --to 2 --amount 5 --id {id}"));
 
     for line in [&pays[0], &pays[1], "import pay.csv --name may"] {
         let before = balance(&cluster, 2);
+        mark(0).assert_ok();
         let refused = cluster.run(line);
         assert!(refused.stderr.contains("--incarnation"), "{refused:?}");
-        assert_eq!(balance(&cluster, 2), before);
         let meant = format!("{line} --incarnation {incarnation}");
+        let early = cluster.run(&meant);
+        assert!(early.stderr.contains("until the operator has"), "{early:?}");
+        assert_eq!(balance(&cluster, 2), before);
+        mark(incarnation).assert_ok();
         cluster.run(&meant).assert_ok();
         assert_eq!(balance(&cluster, 2), before + 5);
     }
@@ -520,62 +523,4 @@ async fn the_benchmark_does_not_call_the_effects_of_a_restore_a_bug() {
     let (code, report) = bench::finish(running);
     assert!(code == Some(5) && report["checked"] == false, "{report}");
     cluster.assert_no_last_resort();
-}
-
-/// What the recipe in docs/clients.md says to do with each kind of record. The test reads the
-/// recipe's table, so that it follows the advice that banks are given.
-fn is_sent_again(record: &str) -> bool {
-    let page = include_str!("../../../../docs/clients.md");
-    let row = page
-        .lines()
-        .find_map(|line| line.strip_prefix(&format!("| {record} | ")));
-    let advice = row.unwrap_or_else(|| panic!("the recipe has no row for {record:?}"));
-    advice.starts_with("Send it again")
-}
-
-#[tokio::test]
-async fn a_bank_that_follows_the_recipe_after_a_restore_pays_each_invoice_once() {
-    const KEPT: &str = "Accepted, at a position that still stands";
-    const LOST: &str = "Accepted, at a later position";
-    const REFUSED: &str = "Refused";
-    const RELEASED: &str = "A hold that was given up, and had been voided or had expired";
-    const UNKNOWN: &str = "No answer";
-    let mut cluster = archiving().await;
-    let client = cluster.client();
-    let mut outbox = Vec::new();
-    let mut send = async |record, transfer: Transfer| {
-        let receipts = client.submit(vec![transfer.clone()]).await.unwrap();
-        assert_eq!(receipts.outcomes == [Outcome::Accepted], record != REFUSED);
-        outbox.push((record, transfer));
-        receipts.first_position
-    };
-    send(UNKNOWN, pay(1, 2, 400)).await;
-    let kept = send(KEPT, pay(1, 2, 600)).await;
-
-    // Account 2 is short for a moment, so an invoice of 300 is refused, and then paid under a new ID.
-    let hour = Duration::from_secs(3600);
-    let hold = Transfer::hold(AccountId(2), AccountId(1), 900, hour);
-    send(RELEASED, hold.clone()).await;
-    send(REFUSED, pay(2, 3, 300)).await;
-    client.pay(hold.void()).await.unwrap();
-    send(LOST, pay(2, 3, 300)).await;
-    let hold = Transfer::hold(AccountId(2), AccountId(3), 50, hour);
-    send(LOST, hold.clone()).await;
-    send(LOST, hold.post(50)).await;
-    send(
-        UNKNOWN,
-        pay(2, 3, 7).with_id_and_date(Uuid::new_v4(), SystemTime::now()),
-    )
-    .await;
-    let ids = [1, 2, 3].map(AccountId);
-    let before = client.accounts(&ids).await.unwrap();
-
-    restore(&mut cluster, &format!("--to-position {kept}")).await;
-    let client = resending(&client).await;
-    for (record, transfer) in outbox {
-        if is_sent_again(record) {
-            client.pay(transfer).await.unwrap();
-        }
-    }
-    assert_eq!(client.accounts(&ids).await.unwrap(), before);
 }

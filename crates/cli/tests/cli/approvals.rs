@@ -189,6 +189,11 @@ async fn a_grant_from_before_a_restore_runs_no_later_proposal() {
     cluster.assert_converges().await;
     crate::denied_replicas::restore_in_place(&mut cluster, "");
     run_as(cluster.start(0..3), ALICE, "open").assert_ok();
+    let incarnation = cluster.client().incarnation().await.unwrap();
+    let mark = format!("limits set --reconciled {incarnation} --marked-since 0 --propose");
+    let marks = propose(&cluster, &mark);
+    let grant = format!("approval grant {marks} --incarnation {incarnation}");
+    run_as(&cluster, BOB, &grant).assert_ok();
     let position = propose(&cluster, "pay --from 1 --to 2 --amount 900 --propose");
 
     for flags in ["", "--incarnation 7"] {

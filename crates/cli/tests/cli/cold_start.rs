@@ -211,7 +211,7 @@ async fn old_disks_stay_halted_through_a_rolling_restart_until_a_plan_gives_up_t
     let plan = declaring_gone(&cluster, &recover).assert_ok();
     assert!(plan.contains("GIVEN UP"), "{plan}");
 
-    cluster.start(0..3).run("open").assert_ok();
+    cluster.start(0..3).open_and_mark().assert_ok();
     cluster.run(PAY).assert_ok();
     cluster.kill(0..3).start(0..3).run(PAY).assert_ok();
 }

@@ -167,6 +167,7 @@ async fn a_ledger_that_is_opened_through_the_api_takes_no_version_7_id_until_the
         let receipts = client.apply_controls(vec![control]).await.unwrap();
         receipts.all_accepted().unwrap();
     }
+    reconcile(&cluster).await;
     let before = spent(&cluster).await;
     let bank = resending(&cluster.client_as("certs/bank-1")).await;
     let early = find(&payments, ["level-3", "bank-1", "far-ahead"]);

@@ -615,7 +615,7 @@ async fn a_recovery_is_not_repeated_on_a_copy_while_the_recovered_cluster_runs()
     cluster.run("recover --data 0 --save survey").assert_ok();
     let recover = confirmed(&cluster, "recover --survey survey --gone 0");
     cluster.run(&format!("{recover} --data 0")).assert_ok();
-    cluster.start([0]).run("open").assert_ok();
+    cluster.start([0]).open_and_mark().assert_ok();
     pay(&cluster, 1).await;
 
     let again = cluster.run(&format!("{recover} --data copy"));
@@ -631,7 +631,7 @@ async fn without_an_archive_a_restore_is_not_repeated_into_other_directories() {
     for _ in 0..2 {
         cluster.run(&format!("{restore} --data 0")).assert_ok();
     }
-    cluster.start([0]).run("open").assert_ok();
+    cluster.start([0]).open_and_mark().assert_ok();
     pay(&cluster, 1).await;
 
     let again = format!("{restore} --data second");
@@ -729,7 +729,7 @@ async fn a_recovery_from_before_a_store_was_added_halts_for_that_stores_payments
     let recover = confirmed(cluster.stop([0]), &format!("{command} --data 0 {archive}"));
     let plan = declaring_gone(&cluster, &recover).assert_ok();
     assert!(plan.contains("GIVEN UP"), "{plan}");
-    cluster.start([0]).run("open").assert_ok();
+    cluster.start([0]).open_and_mark().assert_ok();
     pay(&cluster, 1).await;
     pay(cluster.kill([0]).start([0]), 1).await;
 }

@@ -69,7 +69,7 @@ async fn a_store_that_was_declared_gone_halts_a_site_if_a_rival_restore_has_paid
     let (_, own, mut site) = sites.pop().unwrap();
     let recover = confirmed(&site, &format!("recover --archive {own} --data 0"));
     declaring_gone(&site, &recover).assert_ok();
-    site.start([0]).run("open").assert_ok();
+    site.start([0]).open_and_mark().assert_ok();
     site.run(PAY).assert_ok();
 
     set_stores(site.stop([0]), &both).start([0]);

@@ -32,7 +32,7 @@ pub fn recovered_copy(original: &Cluster) -> Cluster {
 }
 
 fn pays(cluster: &Cluster) -> bool {
-    cluster.run("open");
+    cluster.open_and_mark();
     cluster.run(PAY).code == Some(0)
 }
 

@@ -161,7 +161,7 @@ async fn a_plan_hears_of_the_watermark_of_a_later_incarnation() {
     cluster
         .run(&format!("recover --data 0 --gone 0 --confirm {token}"))
         .assert_ok();
-    cluster.start([0]).run("open").assert_ok();
+    cluster.start([0]).open_and_mark().assert_ok();
     cluster.run("pay --from 1 --to 2 --amount 9").assert_ok();
 
     copy_directory(&old, &cluster.stop([0]).data(0));
@@ -184,7 +184,7 @@ async fn a_plan_hears_of_the_watermark_of_a_later_incarnation_with_a_shorter_log
     fs::rename(cluster.data(0), &old).unwrap();
     let restore = format!("restore --salvage old --gone 0 --data 0 --to-position {early}");
     cluster.run(&confirmed(&cluster, &restore)).assert_ok();
-    cluster.start([0]).run("open").assert_ok();
+    cluster.start([0]).open_and_mark().assert_ok();
     cluster.run(payment).assert_ok();
     await_watermark(&cluster).await;
 
@@ -250,7 +250,7 @@ async fn a_plan_ends_the_wait_for_a_copys_watermark_and_keeps_every_payment() {
     let token = &plan.split_once("TOKEN: ").unwrap().1[..32];
     declaring_gone(&cluster, &format!("recover --data 0 1 2 --confirm {token}"));
 
-    cluster.start(0..3).run("open").assert_ok();
+    cluster.start(0..3).open_and_mark().assert_ok();
     cluster.run(&pay("NEXT")).assert_ok();
     let statement = cluster.run("statement 1").assert_ok();
     assert!(

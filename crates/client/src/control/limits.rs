@@ -45,8 +45,8 @@ pub enum Limit {
     /// From level 6: 1 if a sender's undated IDs are taken as new, although a lower level may have
     /// paid and forgotten them.
     UnverifiableIds,
-    /// The incarnation with which a bank has reconciled its records after a restore, so that its undated
-    /// IDs need not [name it](crate::Client::in_incarnation). The default is the operator's own.
+    /// The incarnation in which a sender has cancelled its failed transfers after a restore, so that its
+    /// others stop waiting. With no bank, it is the caller's own. From level 7, a bank may set its own.
     Reconciled,
     /// From level 6: how many closed cycles may be unsettled, at most 100. While it is above 0, a closed
     /// cycle's net debits count against the caps until [`Control::SettleCycle`](crate::Control::SettleCycle).

@@ -13,6 +13,7 @@ mod snapshot;
 mod spent_names;
 mod transfer_ids;
 mod unused_ids;
+mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

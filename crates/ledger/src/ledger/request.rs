@@ -93,6 +93,7 @@ impl Ledger {
             self.applied
         );
         self.returns.forget_old(first.time, &self.limits);
+        self.note_end_of_old_holds(first.time);
         while let Some(limit) = self.holds.begin_request(first.position, count) {
             self.queue_holds_before(limit);
         }

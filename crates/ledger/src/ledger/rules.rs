@@ -90,6 +90,11 @@ impl Ledger {
             Control::SetLimit(change) if change.limit.is_retired_at(self.level) => {
                 return Outcome::NotPermitted;
             }
+            Control::SetLimit(mark)
+                if context.caller != Caller::Operator && !self.may_mark(mark) =>
+            {
+                return Outcome::NotPermitted;
+            }
             Control::SetLimit(change) => {
                 if change.limit == Limit::ReturnDays {
                     self.close_old_returns(context.time);
@@ -151,9 +156,7 @@ impl Ledger {
             | Control::AcceptDisks { .. }
             | Control::DropStore { .. }
             | Control::RaiseLevel(_) => {}
-            Control::Open { incarnation } => {
-                return Arc::make_mut(&mut self.restores).open(incarnation, context.time);
-            }
+            Control::Open { incarnation } => return self.open_restored(incarnation, context.time),
             Control::BeginLoading { client } => return outcome_of(self.begin_loading(client)),
             Control::EndLoading => return outcome_of(self.stop_loading(LoadingPhase::Ended)),
             Control::SetIdWindow(policy)
@@ -574,10 +577,7 @@ impl Ledger {
 
     /// The deadline of the open hold that a post or a void names, if there is one.
     pub fn deadline_for(&self, transfer: &Transfer) -> Option<Timestamp> {
-        let id = transfer.kind.closes()?;
-        let debit = self.accounts.find(transfer.debit)?;
-        let credit = self.accounts.find(transfer.credit)?;
-        Some(self.hold_between(id, debit, credit)?.expiry_key.deadline)
+        Some(self.hold_closed_by(transfer)?.expiry_key.deadline)
     }
 
     /// Finds the hold that a post, void or expiry names, or the outcome to refuse it with.

@@ -301,6 +301,7 @@ impl Ledger {
             }
             return false;
         }
+        self.note_date_lead(transfer, context);
         let mut dating = lasting;
         if dating == Dating::Undated && is_at_limit {
             // Only a transfer that is too old comes here. Its ID cannot be kept, so look-ups must

@@ -6,10 +6,11 @@
 
 use std::sync::Arc;
 
-use mendlog_base::Timestamp;
+use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{Limits, Passage, Request, Restores, Transfer};
 use mendlog_replica_api::context::Context;
 use mendlog_state::StateMachine;
+use mendlog_store::Damage;
 
 use crate::{Rejection, Unavailability};
 
@@ -42,31 +43,89 @@ impl Fence {
         }
         self.0.as_ref().is_some_and(|(restores, limits)| {
             let limits = current.map_or_else(|| limits.clone(), StateMachine::limits);
-            restores.passage(request, claim.incarnation, &limits, claim.arrived_at) == Passage::Free
+            let now = claim.arrived_at;
+            let shows_no_wait =
+                |it: &StateMachine| it.shows_no_wait(request, restores.incarnation(), now);
+            restores.passage(request, claim.incarnation, &limits, now) == Passage::Free
+                && (!restores.may_wait(request, &limits, now) || current.is_some_and(shows_no_wait))
         })
     }
 
-    /// The transfers for which [`Self::refusal`] has just refused a write that names no incarnation.
-    pub fn old_transfers(&self, request: &Request, claim: Claim) -> Vec<Transfer> {
-        let known = self.0.iter();
-        let old =
-            known.flat_map(|(it, limits)| it.old_transfers(request, limits, claim.arrived_at));
-        old.collect()
-    }
-
-    /// Why a write may not be logged, if it may not. `state_machine` has applied its read index.
-    pub fn refusal(
+    /// Decides what can be decided about a write from the summary of `state_machine`, which has applied
+    /// the write's read index, and the log through `applied`.
+    pub fn check(
         &mut self,
         request: &Request,
         claim: Claim,
         state_machine: &StateMachine,
-    ) -> Option<Rejection> {
+        applied: Position,
+    ) -> Verdict {
         let known = (state_machine.restores(), state_machine.limits());
         let (restores, limits) = self.0.insert(known);
-        match restores.passage(request, claim.incarnation, limits, claim.arrived_at) {
-            Passage::Free => None,
-            Passage::Closed => Some(Rejection::Unavailable(Unavailability::Closed)),
-            Passage::Fenced => Some(Rejection::Fenced(restores.incarnation())),
+        let incarnation = restores.incarnation();
+        let now = claim.arrived_at;
+        let old = match restores.passage(request, claim.incarnation, limits, now) {
+            Passage::Closed => {
+                return Verdict::Refused(Rejection::Unavailable(Unavailability::Closed));
+            }
+            Passage::Fenced if claim.incarnation.is_some() => {
+                return Verdict::Refused(Rejection::Fenced(incarnation));
+            }
+            Passage::Fenced => restores.old_transfers(request, limits, now).collect(),
+            Passage::Free if restores.may_wait(request, limits, now) => Vec::new(),
+            Passage::Free => return Verdict::Free,
+        };
+        Verdict::Undecided(FenceCheck {
+            old,
+            incarnation,
+            arrived_at: now,
+            applied,
+        })
+    }
+}
+
+/// What the fence says of a write, after a read.
+pub(super) enum Verdict {
+    /// It may be logged.
+    Free,
+    /// It may not.
+    Refused(Rejection),
+    /// That depends on the ledger and its history, which only a job may read.
+    Undecided(FenceCheck),
+}
+
+/// The rest of the fence's decision about a write that has never run.
+pub(crate) struct FenceCheck {
+    /// The transfers for which the request should have named the incarnation.
+    old: Vec<Transfer>,
+    incarnation: u64,
+    arrived_at: Timestamp,
+    /// A position that is not before the write's read index.
+    applied: Position,
+}
+
+impl FenceCheck {
+    /// Why the write may not be logged, if it may not. A transfer that the ledger is sure to refuse as a
+    /// repeat stops nothing.
+    pub fn refusal(
+        &self,
+        request: &Request,
+        state_machine: &StateMachine,
+    ) -> Result<Option<Rejection>, Damage> {
+        let sender = request.id().caller;
+        if !self.old.is_empty() && !state_machine.are_unpayable(sender, &self.old)? {
+            return Ok(Some(Rejection::Fenced(self.incarnation)));
         }
+        let (position, waiting) = state_machine.waiting(request, self.arrived_at);
+        // The state machine may have been reloaded from a checkpoint of before the restore.
+        if position < self.applied {
+            return Ok(Some(Rejection::Unavailable(Unavailability::Reloading)));
+        }
+        let Some(&(_, awaited)) = waiting.first() else {
+            return Ok(None);
+        };
+        let transfers = Vec::from_iter(waiting.iter().map(|it| it.0));
+        let are_repeats = state_machine.are_unpayable(sender, &transfers)?;
+        Ok((!are_repeats).then_some(Rejection::Unreconciled(self.incarnation, awaited)))
     }
 }

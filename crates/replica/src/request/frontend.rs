@@ -31,7 +31,7 @@ use mendlog_vsr::{Node, ReadId};
 
 use super::admission::{Admission, Admitted};
 use super::batch_slots::BatchSlots;
-use super::fence::{Claim, Fence};
+use super::fence::{Claim, Fence, Verdict};
 use super::matching::{fits, result_of};
 use super::repeats::{Next, Repeats};
 use super::timeline::Timeline;
@@ -573,20 +573,22 @@ impl Frontend {
                             false => Rejection::LevelTooLow(request.level()),
                         };
                         self.answer(cx, call, Err(refusal));
-                    } else if let Some(refusal) = self.fence.refusal(&request, claim, state_machine)
-                    {
-                        if matches!(refusal, Rejection::Fenced(_)) && claim.incarnation.is_none() {
-                            let old = self.fence.old_transfers(&request, claim);
-                            return Some(Lookup::Fenced(call, request, old, refusal));
+                        continue;
+                    }
+                    match (self.fence).check(&request, claim, state_machine, applied.position) {
+                        Verdict::Undecided(check) => {
+                            return Some(Lookup::Fenced(call, request, check));
                         }
-                        if !state_machine.has_never_run(request.id()) {
+                        Verdict::Refused(refusal) if state_machine.has_never_run(request.id()) => {
+                            self.answer(cx, call, Err(refusal))
+                        }
+                        Verdict::Refused(refusal) => {
                             return Some(Lookup::Refused(call, request, refusal));
                         }
-                        self.answer(cx, call, Err(refusal));
-                    } else if request.needs_history() {
-                        return Some(Lookup::Validate(call, request));
-                    } else {
-                        self.release(cx, call, request);
+                        Verdict::Free if request.needs_history() => {
+                            return Some(Lookup::Validate(call, request));
+                        }
+                        Verdict::Free => self.release(cx, call, request),
                     }
                 }
             }

@@ -109,9 +109,8 @@ pub(crate) enum Lookup {
     /// A write with returns or long holds, of this replica's own caller, whose read index has been applied.
     /// It gets its original answer if it has run. Otherwise it is forwarded, unless it is invalid.
     Validate(CallId, Request),
-    /// Like [`Self::Validate`], for a write that a restore's fence stops because of these transfers. It gets
-    /// this rejection unless the ledger is sure to refuse them all as repeats.
-    Fenced(CallId, Request, Vec<mendlog_ledger::Transfer>, Rejection),
+    /// Like [`Self::Validate`], for a write that a restore's fence may stop.
+    Fenced(CallId, Request, fence::FenceCheck),
 }
 
 /// Items grouped by the frontend that they are for, so that each frontend gets one message.

@@ -128,10 +128,8 @@ enum JobKind {
 enum Finding {
     Answer(Answer),
     Retry(RetryLookup),
-    /// A write that has not run is invalid, given the log's history.
+    /// A write that has not run is invalid or fenced, given the log's history.
     Invalid(Rejection),
-    /// A write that has not run has a transfer that a restore has fenced, and that might be paid.
-    Payable,
     /// A read of pruned history was interrupted, or has more steps to do.
     Unfinished,
 }

@@ -55,7 +55,10 @@ pub fn decode(caller: Caller, control: &api::ControlView) -> Result<Operation, &
                 .ok()
                 .and_then(Limit::from_number);
             Control::SetLimit(SetLimit {
-                bank: change.bank.map(BankId),
+                bank: match (caller, change.bank) {
+                    (Caller::Bank(own), None) => Some(own),
+                    (_, bank) => bank.map(BankId),
+                },
                 limit: limit.ok_or(".set_limit.limit must be one that this version knows")?,
                 value: change.value,
             })
@@ -186,11 +189,14 @@ pub fn decode(caller: Caller, control: &api::ControlView) -> Result<Operation, &
     Ok(Operation::Control(control))
 }
 
-/// Whether these are controls that a bank may send: changes to what it receives itself.
+/// Whether these are controls that a bank may send: changes to what it receives itself, and its own mark.
 pub fn are_banks_own(caller: Caller, controls: &[api::ControlView]) -> bool {
     let is_own = |control: &api::ControlView| match &control.kind {
         Some(api::control::KindView::SetReceiving(it)) => {
             it.bank == 0 || caller == Caller::Bank(BankId(it.bank))
+        }
+        Some(api::control::KindView::SetLimit(_)) => {
+            matches!(decode(caller, control), Ok(Operation::Control(it)) if it.is_banks_own_mark(caller))
         }
         _ => false,
     };

@@ -32,6 +32,7 @@ pub fn refusal(refusal: Rejection) -> ConnectError {
         | Rejection::NotAnchored
         | Rejection::EarlyIdsUnchecked
         | Rejection::Fenced(_)
+        | Rejection::Unreconciled(..)
         | Rejection::NotLoading
         | Rejection::LevelTooLow(_) => ErrorCode::FailedPrecondition,
         Rejection::ForgedReturn | Rejection::HoldTooLong => ErrorCode::InvalidArgument,
@@ -39,7 +40,7 @@ pub fn refusal(refusal: Rejection) -> ConnectError {
     };
     let error = ConnectError::new(code, refusal.to_string());
     match refusal {
-        Rejection::Fenced(_) => Reason::Fenced.mark(error),
+        Rejection::Fenced(_) | Rejection::Unreconciled(..) => Reason::Fenced.mark(error),
         Rejection::LevelNotOffered(_)
         | Rejection::NotAnchored
         | Rejection::EarlyIdsUnchecked

@@ -300,7 +300,7 @@ impl api::LedgerService for Ledger {
             && !controls::are_banks_own(caller_context.caller, &message.controls)
         {
             return Err(ConnectError::permission_denied(
-                "only the operator may apply controls, apart from a bank's own set_receiving",
+                "only the operator may apply controls, apart from a bank's own set_receiving and its own limit LIMIT_RECONCILED",
             ));
         }
         let request = decode::controls(caller_context.caller, message)?;

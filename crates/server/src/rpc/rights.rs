@@ -17,7 +17,7 @@ const ROUTES: &[(&str, Right)] = &[
     ("/mendlog.v1.LedgerService/CreateTransfers", Right::Write),
     ("/mendlog.v1.LedgerService/StreamTransfers", Right::Write),
     ("/mendlog.v1.LedgerService/CreateAccounts", Right::Write),
-    ("/mendlog.v1.LedgerService/ApplyControls", Right::Write), // A bank may send only its own `SetReceiving`.
+    ("/mendlog.v1.LedgerService/ApplyControls", Right::Write), // A bank may send only its own `SetReceiving` and mark.
     ("/mendlog.v1.LedgerService/Propose", Right::Operate),
     ("/mendlog.v1.LedgerService/Approve", Right::Operate),
 

@@ -126,6 +126,11 @@ impl History {
         CallToken(self.calls.len() as u64 - 1)
     }
 
+    /// The call that began with `token`.
+    pub(crate) fn call(&self, token: CallToken) -> &Call {
+        &self.calls[token.0 as usize].call
+    }
+
     /// Returns an open write that names no incarnation as one that does, and records that.
     pub(crate) fn name_incarnation(&mut self, token: CallToken, incarnation: u64) -> Option<Call> {
         let Call::Write(request) = &self.calls[token.0 as usize].call else {

@@ -119,6 +119,8 @@ struct Money {
     incarnation: u64,
     /// Whether the ledger has been restored and the operator has not yet reopened it for writes.
     closed: bool,
+    /// The last incarnation that a plan left closed, and each later one.
+    since_loss: Vec<u64>,
     scheme: SchemeModel,
     /// The name of each store that the log records, and whether it is in use.
     stores: Vec<(StoreName, bool)>,
@@ -241,6 +243,11 @@ impl Model {
     /// oldest first.
     pub(crate) fn owners(&self, id: TransferId) -> &[(Caller, Position)] {
         self.owners.get(&id).map_or(&[], Vec::as_slice)
+    }
+
+    /// The bank of an account, if it exists.
+    pub(crate) fn bank_of(&self, account: AccountId) -> Option<BankId> {
+        Some(self.money.accounts.get(&account)?.account.bank)
     }
 
     /// The expected answer to a read of limits.
@@ -417,6 +424,9 @@ impl Model {
     /// Derives `mac_key`, the key that authenticates returnable payments, if `id` is the operator's
     /// first request. Call this before running each request.
     pub(crate) fn note_request(&mut self, id: RequestId, time: Timestamp) {
+        if self.is_closed() && self.level() >= Level::V6 {
+            self.money.since_loss = vec![self.money.incarnation];
+        }
         if id.caller == Caller::Operator && self.refusal_kept_by(id).is_none() {
             self.mac_key
                 .get_or_insert_with(|| MacKey::derive(id, time, Some(&KEY_SEED)));

@@ -52,6 +52,8 @@ pub struct GroundTruth {
     /// For each replica, the highest commit point that it has recorded while caught up.
     records: Vec<Head>,
     committed: Vec<LogBlock>,
+    /// What was committed before each recovery or restore.
+    replaced: Vec<Vec<LogBlock>>,
     pruned: Position,
     /// For each view, the head of the log that the view started from.
     starts: BTreeMap<View, Head>,
@@ -89,6 +91,7 @@ impl GroundTruth {
             recorded: BTreeMap::new(),
             records: vec![Head::GENESIS; usize::from(setup.replicas)],
             committed: Vec::new(),
+            replaced: Vec::new(),
             pruned: Position(0),
             starts: BTreeMap::new(),
             commits: BTreeMap::new(),
@@ -296,6 +299,11 @@ impl GroundTruth {
         );
     }
 
+    /// The logs that were committed before each recovery or restore, oldest first.
+    pub(crate) fn replaced(&self) -> &[Vec<LogBlock>] {
+        &self.replaced
+    }
+
     /// Makes the log that ends at `kept` the committed log, after an offline recovery or a restore.
     /// Returns how many leading blocks it shares with the previous committed log.
     pub(crate) fn observe_recovery(&mut self, kept: Head) -> usize {
@@ -314,7 +322,8 @@ impl GroundTruth {
             .zip(&self.committed)
             .take_while(|(a, b)| a.head() == b.head())
             .count();
-        self.committed = log;
+        self.replaced
+            .push(std::mem::replace(&mut self.committed, log));
         self.starts.clear();
         // A restore reuses the view numbers of a recovery that never reached the archive.
         self.recorded.clear();

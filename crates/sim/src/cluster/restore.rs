@@ -89,6 +89,12 @@ impl Cluster {
     /// are the old disks that the restore read.
     #[track_caller]
     pub fn accept_restore(&mut self, plan: &Plan, members: ReplicaSet, salvaged: &[Image]) {
+        self.accept_plan(plan, members, salvaged, false)
+    }
+
+    /// [`Self::accept_restore`], for a plan that may have been asked to go back to an earlier incarnation's log.
+    #[track_caller]
+    fn accept_plan(&mut self, plan: &Plan, members: ReplicaSet, salvaged: &[Image], is_undo: bool) {
         self.world.trace(format_args!(
             "== restored to {:?} as {}",
             plan.kept, plan.founding
@@ -98,7 +104,7 @@ impl Cluster {
             .iter()
             .for_each(|member| self.world.end(member, CrashKind::PowerCut));
         self.operator.to_open = None;
-        let unchanged = self.world.accept_restore(plan, members, salvaged);
+        let unchanged = self.world.accept_restore(plan, members, salvaged, is_undo);
         self.subscribers.rewind(&mut self.world, unchanged);
     }
 
@@ -125,7 +131,8 @@ impl Cluster {
                 Installed::default()
             );
         }
-        self.accept_restore(&plan, self.world.setup.everyone(), salvaged);
+        let is_undo = settings.from.is_some() && settings.brings_back;
+        self.accept_plan(&plan, self.world.setup.everyone(), salvaged, is_undo);
         plan
     }
 
@@ -232,23 +239,33 @@ impl World {
     /// Checks a restore plan against what was really committed, and resets the checkers to the
     /// restored log. Returns the last position up to which the old and the restored log have the
     /// same entries.
-    fn accept_restore(&mut self, plan: &Plan, members: ReplicaSet, salvaged: &[Image]) -> Position {
+    fn accept_restore(
+        &mut self,
+        plan: &Plan,
+        members: ReplicaSet,
+        salvaged: &[Image],
+        is_undo: bool,
+    ) -> Position {
         assert!(
             self.those(Machine::is_up).is_empty(),
             "some replica is running"
         );
         let before = self.truth.committed().to_vec();
         self.truth.observe_recovery(plan.head());
-        let pairs = entries(&before).zip(entries(self.truth.committed()));
-        let unchanged = Position(pairs.take_while(|(old, new)| old == new).count() as u64);
+        let shared_with = |log: &[LogBlock]| {
+            let pairs = entries(log).zip(entries(self.truth.committed()));
+            Position(pairs.take_while(|(old, new)| old == new).count() as u64)
+        };
+        let unchanged = shared_with(&before);
         let old_end = before.last().map_or(Position(0), LogBlock::last);
 
         // The restored log must be a prefix of the committed log, unless old disks were salvaged.
         // Those disks may hold entries that were never committed, at positions where other entries
-        // were.
+        // were. An undo keeps a prefix of what an earlier incarnation committed.
         let kept = plan.kept.position;
+        let is_earlier_log = || (self.truth.replaced().iter()).any(|it| shared_with(it) >= kept);
         ensure!(
-            unchanged >= kept || plan.salvage.is_some(),
+            unchanged >= kept || is_undo && is_earlier_log() || plan.salvage.is_some(),
             Guarantee::Durable,
             "the restore keeps {kept} entries, of which only {unchanged} were committed"
         );

@@ -12,6 +12,7 @@ mod copies;
 mod identity;
 mod levels;
 mod machine;
+mod marks;
 mod members;
 mod network;
 mod pruning_checker;
@@ -34,12 +35,13 @@ use archive_checker::ArchiveChecker;
 pub use bucket::{ANCHOR_KEYS, BucketLie, Service, SimulatedBucket};
 use levels::LevelChecker;
 pub use machine::{CrashKind, DiskCondition, Identity, Image, Machine};
+pub use marks::{mark, named_operator};
 pub use network::{Link, MessageFaultRates, Messages, Network, Packet, RuleAction};
 use pruning_checker::PruningChecker;
 
 use crate::check::{Brief, GroundTruth, Guarantee, History, RealTimeChecker, ensure};
 use crate::trace::Tracer;
-use crate::{Clock, Coverage, Fault, Mark, Response, Rng, Setup, Trace, micros, millis, seconds};
+use crate::{Coverage, Fault, Mark, Response, Rng, Setup, Trace, micros, millis, seconds};
 
 /// Something that is due to happen to one replica.
 #[allow(clippy::large_enum_variant, reason = "the large one is the common one")]
@@ -102,8 +104,9 @@ pub struct World {
     /// Whether replicas that start from now on are given no archive.
     pub omits_archive: bool,
     /// Whether a client that meets a restore's fence stops there. If not, it takes its records to show
-    /// no refusal, and sends the same write again with the incarnation.
+    /// no failure, and goes past it.
     pub stops_at_fence: bool,
+    marks: marks::Marks,
     /// How a replay of an archived epoch fits in the memory of replicas that start from now on.
     pub replay_room: Option<ReplayRoom>,
     /// Jobs with this name do not start, on any replica.
@@ -183,6 +186,7 @@ impl World {
             replica_events: Vec::new(),
             responses: BTreeMap::new(),
             stops_at_fence: false,
+            marks: Default::default(),
             cluster: cluster.id(),
             recovered: None,
             restored: None,
@@ -543,31 +547,6 @@ impl World {
         }
     }
 
-    /// If `response` is a fence's refusal, and clients do not stop at those, makes the call again.
-    fn resend_past_fence(&mut self, me: ReplicaId, token: CallToken, response: &Response) -> bool {
-        let &Err(Rejection::Fenced(incarnation)) = response else {
-            return false;
-        };
-        if self.stops_at_fence {
-            return false;
-        }
-        let Some(call) = self.history.name_incarnation(token, incarnation) else {
-            return false;
-        };
-        if let Call::WriteInIncarnation(request, _) = &call {
-            let sent = self.real_time.sent_with_right_clocks(request.id());
-            let sent = sent.map(|it| Clock::TRUE.wall(it));
-            self.history.note_fenced(request, incarnation, sent);
-        }
-        self.coverage.reach(Mark::RefusedFenced);
-        let limit = self.now + self.time_limit();
-        let process = self.machine(me).process.as_mut().expect("it has answered");
-        process.calls.insert(token, Some(limit));
-        let input = WorldEvent::Input(Input::Call(token, call));
-        self.schedule(Duration::ZERO, me, input);
-        true
-    }
-
     fn reply(&mut self, token: CallToken, response: Response) {
         self.trace(format_args!("call {} gets {}", token.0, Brief(&response)));
         self.tracer.absorb(token.0);
@@ -579,7 +558,9 @@ impl World {
             }
             other => other,
         });
-        self.responses.insert(token, response);
+        if !self.go_on_marking(token, &response) {
+            self.responses.insert(token, response);
+        }
     }
 
     fn account_tables(&self, replica: ReplicaId) -> usize {

@@ -452,6 +452,8 @@ fn after_a_restore_only_checkpoints_from_before_the_fork_are_extended() {
 
     // Extend the restored log with new entries until its tree is exactly as large as a tree that
     // was signed before the restore. The two trees then have the same size but different entries.
+    // The first payment brings the marks with it.
+    pay_in_requests(&mut cluster, [1]);
     let missing = dropped - cluster.world.truth.commit_position();
     pay_in_requests(&mut cluster, [missing]);
     let primary = cluster.primary();

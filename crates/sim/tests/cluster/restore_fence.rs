@@ -1,9 +1,9 @@
 //! After a restore, a transfer that may be older than it runs only if its sender means that.
 
-use mendlog_ledger::{Control, Limit, Operation, Outcome, Request, SetLimit, Transfer};
+use mendlog_ledger::{BankId, Caller, Control, Operation, Outcome, Request, Transfer};
 use mendlog_offline::restore::Target;
 use mendlog_replica::{Call, Rejection, Reply, Unavailability};
-use mendlog_sim::{Clock, Cluster, account, seconds, transfer};
+use mendlog_sim::{Clock, Cluster, account, mark, seconds, transfer};
 use mendlog_state::FirstUse;
 
 use crate::fixtures::*;
@@ -40,6 +40,12 @@ fn forget_refusals(cluster: &mut Cluster, requests: &[Request]) -> u64 {
     cluster.settle().status(A).incarnation
 }
 
+/// Marks the operator, and the bank of the accounts.
+fn mark_both(cluster: &mut Cluster, incarnation: u64) {
+    let senders = [Caller::Operator, Caller::Bank(BankId(1))];
+    cluster.commit_all(senders.map(|it| Operation::Control(mark(it, incarnation))));
+}
+
 fn is_paid(cluster: &mut Cluster, call: Call) -> bool {
     match cluster.ask(B, call) {
         Ok(Reply::Written(receipt)) if *receipt.outcomes == [Outcome::Accepted] => true,
@@ -73,6 +79,7 @@ fn a_queued_retry_of_a_refusal_that_no_source_has_is_not_paid() {
     assert_eq!(are_paid(&mut cluster, &queued), [false; 4]);
 
     // Their IDs are unused, so a sender whose records show no refusal can still send them.
+    mark_both(&mut cluster, incarnation);
     for request in queued {
         let stale = Call::WriteInIncarnation(request.clone(), 0);
         assert!(!is_paid(&mut cluster, stale));
@@ -91,11 +98,7 @@ fn new_transfers_pass_by_their_dates_and_undated_ones_once_their_sender_has_reco
     let new = every_kind(&mut cluster);
     assert_eq!(are_paid(&mut cluster, &new), [true, true, false, false]);
 
-    cluster.commit_all([Operation::Control(Control::SetLimit(SetLimit {
-        bank: None,
-        limit: Limit::Reconciled,
-        value: Some(incarnation),
-    }))]);
+    mark_both(&mut cluster, incarnation);
     assert_eq!(are_paid(&mut cluster, &new), [true; 4]);
     for request in &queued[..2] {
         assert!(!is_paid(&mut cluster, Call::Write(request.clone())));

@@ -653,7 +653,7 @@ fn a_cursor_of_a_recovered_cluster_is_refused_among_entries_that_its_recovery_ga
     for each in [&mut cluster, &mut twin] {
         each.assert_archived();
     }
-    let given_up = pay(&mut cluster, 6)[5];
+    let given_up = pay(&mut cluster, 8)[7];
     cluster.assert_archived().destroy_all_disks();
     let recovered = recover_and_run(twin.crash(ALL).wipe([A, B, C, D]), 0);
     let read = pay(twin.start(ALL), 1)[0];

@@ -47,6 +47,7 @@ mod shared_ids;
 mod snapshot;
 mod spent_names;
 mod unshared_ids;
+mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};

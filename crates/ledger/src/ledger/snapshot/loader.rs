@@ -18,7 +18,7 @@ use crate::chunks::{BadSnapshot, ChunkBuffer, require};
 use crate::codec::take_u32;
 use crate::expiry::ExpiryKey;
 use crate::holds::Hold;
-use crate::restores::{Fence, Fork};
+use crate::restores::Fork;
 use crate::{Account, BankId, Caller, Ledger, Limit, MAX_AMOUNT, PackedLink, SetLimit, TransferId};
 
 /// How many accounts are added to the index together, so that their buckets can be prefetched.
@@ -196,24 +196,7 @@ impl Reader {
         };
         *left = left.checked_sub(1).ok_or(BadSnapshot::TOO_LONG)?;
         let fork = Fork::take(bytes).ok_or(BadSnapshot::UNREADABLE)?;
-        if fork.incarnation == 0 {
-            restores.limits.push((fork.parent, fork.position));
-            return Ok(());
-        }
-        if fork.position.0 == 0 {
-            restores.fence = Some(Fence {
-                restored_at: mendlog_base::Position(fork.incarnation),
-                opened_at: (fork.parent > 0).then_some(mendlog_base::Timestamp(fork.parent)),
-            });
-            return require(*left == 0, "the restores are out of order");
-        }
-        require(
-            restores.limits.is_empty()
-                && fork.position > restores.restored_at().unwrap_or_default(),
-            "the restores are out of order",
-        )?;
-        restores.forks.push(fork);
-        Ok(())
+        require(restores.add_row(fork), "the restores are out of order")
     }
 
     /// On the first call, reads the ID window and the count of limit settings. Each later call

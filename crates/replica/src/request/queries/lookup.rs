@@ -82,10 +82,10 @@ impl Lookup {
             Self::Validate(_, request) | Self::Fenced(_, request, ..) => {
                 match state_machine.look_up_retry(request)? {
                     RetryLookup::NeverRan
-                        if let Self::Fenced(.., old, _) = self
-                            && !state_machine.are_unpayable(request.id().caller, old)? =>
+                        if let Self::Fenced(.., check) = self
+                            && let Some(refusal) = check.refusal(request, state_machine)? =>
                     {
-                        Ok(Finding::Payable)
+                        Ok(Finding::Invalid(refusal))
                     }
                     RetryLookup::NeverRan => Ok(validate(request, state_machine)?
                         .map_or(Finding::Retry(RetryLookup::NeverRan), Finding::Invalid)),
@@ -124,9 +124,6 @@ impl Lookup {
             }
             (Self::FirstAnswer(call, _), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
                 frontend.answer(cx, call, Ok(Reply::NeverRan))
-            }
-            (Self::Fenced(call, .., rejection), Ok(Finding::Payable)) => {
-                frontend.answer(cx, call, Err(rejection))
             }
             (Self::Fenced(call, request, ..), finding) => {
                 Self::Validate(call, request).conclude(cx, finding, frontend, answers)

@@ -59,7 +59,7 @@ impl<'a> Replay<'a> {
                         others.is_empty() || others == [&open],
                         "a plan logged more than Restored, GaveUp and Open"
                     );
-                    self.fence.note_plan(incarnation);
+                    self.fence.note_plan(entry.position, restored);
                     self.run(Caller::Operator, &operations, coverage).len()
                 }
                 (Some(id), Some((raise @ Operation::Control(Control::RaiseLevel(_)), _)))

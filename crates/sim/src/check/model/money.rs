@@ -137,7 +137,12 @@ impl Money {
     pub(super) fn control(&mut self, caller: Caller, time: Timestamp, control: Control) -> Outcome {
         let is_own =
             matches!(control, Control::SetReceiving { bank, .. } if caller == Caller::Bank(bank));
-        if caller != Caller::Operator && !is_own {
+        let is_own_mark = matches!(control, Control::SetLimit(it)
+            if self.level >= Level::V7
+                && it.limit == Limit::Reconciled
+                && it.bank.map(Caller::Bank) == Some(caller)
+                && it.value.is_some_and(|it| it == self.incarnation || self.since_loss.contains(&it)));
+        if caller != Caller::Operator && !is_own && !is_own_mark {
             return Outcome::NotPermitted;
         }
         match control {
@@ -165,6 +170,9 @@ impl Money {
             Control::Restored(restored) => {
                 self.incarnation = restored.incarnation;
                 self.closed = true;
+                if !self.since_loss.is_empty() {
+                    self.since_loss.push(restored.incarnation);
+                }
                 self.stores.clear();
             }
             Control::GaveUp(_) => {

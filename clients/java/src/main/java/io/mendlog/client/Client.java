@@ -198,7 +198,7 @@ public final class Client implements AutoCloseable {
 
   /**
    * Applies from 1 to 10,000 controls, which take effect together. A bank may send only {@link
-   * Control.SetReceiving}.
+   * Control.SetReceiving}, and a {@link Control.SetLimit} of its own {@link Limit#RECONCILED}.
    */
   public CompletableFuture<List<Receipt>> applyControls(List<? extends Control> controls) {
     return deliver(() -> write(Wire.map(controls, Wire::encode)), Function.identity());
