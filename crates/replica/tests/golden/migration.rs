@@ -10,7 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use mendlog_archive::{Bucket, BucketError, MemoryBucket, Outage, OutageCause, PutMode};
 use mendlog_base::{Level, Position, ReplicaId};
-use mendlog_ledger::{Control, Operation, Outcome};
+use mendlog_ledger::{
+    Author, BankId, CertificateSerial, Control, Limit, Name, Operation, Outcome, SetLimit, Step,
+};
 use mendlog_offline::restore::{
     Assignment, Caution, Destination, History, Member, Plan, RestoreError, Sequential, Settings,
     Sources, Survey,
@@ -165,7 +167,7 @@ fn assignment() -> Assignment {
 }
 
 impl Golden {
-    /// Recovers the ledger in place, starts it at the newest level, and opens it.
+    /// Recovers the ledger in place, starts it at the newest level, opens it, and marks every sender.
     pub fn migrate(&self) -> Host {
         let machine = Machine::new(&self.disk, &self.bucket, i64::MAX);
         let plan = machine.plan(Tool::Recover);
@@ -176,6 +178,29 @@ impl Golden {
         });
         let opened = host.write(from_operator(900, &[open]));
         assert_eq!(*opened.outcomes, [Outcome::Accepted]);
+        // The scripts use no bank above 9.
+        let senders = (1..=9).map(|it| Some(BankId(it))).chain([None]);
+        let marks = senders.map(|bank| {
+            Operation::Control(Control::SetLimit(SetLimit {
+                bank,
+                limit: Limit::Reconciled,
+                value: Some(plan.founding.incarnation),
+            }))
+        });
+        // Some of the ledgers are under the two-person rule.
+        let marks = Vec::from_iter(marks);
+        let mut send = |number, name: &[u8], step| {
+            let author = Author {
+                certificate: CertificateSerial([name[0]; 20]),
+                name: Name::new(name),
+                step,
+            };
+            host.write(from_operator(number, &marks).with_author(author).unwrap())
+        };
+        let proposal = send(901, b"dave", Step::Proposes).first;
+        let proposer = Name::new(b"dave").unwrap();
+        let marked = send(902, b"erin", Step::Approves { proposal, proposer });
+        assert_eq!(*marked.outcomes, [Outcome::Accepted; 10]);
         host
     }
 
