@@ -135,6 +135,10 @@ class Ledger:
             with (self.home / f"replica-{replica}.log").open("a") as log:
                 self.replicas.append(subprocess.Popen(arguments, cwd=self.home, stdout=log, stderr=log))
 
+    def open_accounts(self) -> None:
+        for bank in (1, 2):
+            self("operator", f"account create {bank} --bank={bank} --currency=EUR --overdraft-limit=100000000")
+
     def stop(self) -> None:
         while self.replicas:
             with self.replicas.pop() as replica:
@@ -157,7 +161,9 @@ class Ledger:
         self("operator", f"limits set --reconciled={incarnation} --marked-since=0")
         # A gateway makes its bank firm-only as it signs on, and opening asks before that is given up.
         # The plan's token confirms only what the plan named.
-        self("operator", f"open --confirm={token}")
+        opened = json.loads(self("operator", f"open --confirm={token} --json"))
+        # This operator has no failures of its own to cancel.
+        self("operator", f"limits set --reconciled={opened['incarnation']}")
 
 
 class Scheme(NamedTuple):
@@ -173,16 +179,17 @@ def running(home: Path, timeout_seconds: int) -> Iterator[Scheme]:
     with ExitStack() as stack:
         stack.callback(command.stop)
         command.start()
+        command.open_accounts()
 
         banks = [Bank("Payer", home / "payer"), Bank("Payee", home / "payee")]
         for number, bic, bank in zip((1, 2), ("PAYRDEF0", "PAYENL20"), banks, strict=True):
-            command("operator", f"account create {number} --bank={number} --currency=EUR --overdraft-limit=100000000")
             settings = {
                 "bic": bic,
                 "replicas": ",".join(command.clients),
                 "ca": home / "certs/ca.pem",
                 "cert": home / f"certs/bank-{number}.pem",
                 "key": home / f"certs/bank-{number}.key",
+                "only-sender": "true",
                 "currency": "EUR",
                 "timeout-seconds": timeout_seconds,
                 "PAYRDEF0.bank": 1,

@@ -74,6 +74,26 @@ class Forms(unittest.TestCase):
         settings.write_bytes(change(settings.read_text(encoding="utf-8-sig")).encode())
         bank.start()
 
+    def test_a_time_means_the_same_in_each_of_its_spellings(self):
+        def accepted(text):
+            return self.pay(("(?<=<AccptncDtTm>)[^<]*", text))
+
+        for days in (0, 3):
+            time = (datetime.now(UTC) - timedelta(days=days)).strftime("%Y-%m-%dT%H:%M:%S")
+            plain = accepted(f"{time}Z")
+            self.assertEqual(plain == "ACSC", days == 0)
+            for spelling in ("\n  {}Z\n", "{}.5Z ", "{}.123456789012Z", "{}.000000001Z", "{}.0-00:00"):
+                self.assertEqual(accepted(spelling.format(time))[:30], plain[:30], spelling)
+        self.assertEqual(accepted(f"{time[:10]}T24:00:00+14:00")[:30], plain[:30])
+        for year in ("12027", "-2027", "1000002027"):
+            self.assertIn("AccptncDtTm is out of range", accepted(f"{year}-01-01T00:00:00Z"))
+        self.assertEqual(self.balance(), 6)
+
+        paid = self.paid()
+        for day in ("12027-01-01", " 1969-01-01 ", "1969-01-01Z"):
+            returned = edited(text("pacs.004", paid, 1), ("(?<=<OrgnlIntrBkSttlmDt>)[^<]*", day))
+            self.assertIn("out of range", self.hand_in(self.payee, returned))
+
     def test_a_bank_is_known_by_any_of_its_ids(self):
         self.restart(self.payee, lambda it: "\ufeff" + re.sub("(DEF0|NL20)", r"\1XXX", it).replace("\n", "\r\n"))
         for bank in (self.payer, self.payee):
@@ -107,7 +127,7 @@ class Forms(unittest.TestCase):
             [(time, f"{now:%FT%T}+05:30")],
             [(time, f"\n {now:%FT%T}Z ")],
             [(time, f"{now - timedelta(days=1):%F}T24:00:00Z")],
-            [("0.01", "+.01000")],
+            [(r">0\.01<", ">+.01000<")],
             [("ABNA", "abna")],
             [("</CdtTrfTxInf>", extra + "</CdtTrfTxInf>")],
             [("<Document ", f"<Document {located} ")],

@@ -9,18 +9,18 @@ import unittest
 import uuid
 from collections import Counter
 from contextlib import ExitStack, suppress
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from unittest import mock
 from xml.etree import ElementTree
 
-from local_scheme import CUSTOMER, PATIENCE_SECONDS, STRANGER, Bank, Message, message, running
+from local_scheme import CUSTOMER, PATIENCE_SECONDS, STRANGER, Bank, Ledger, Message, message, running
 
 # No payment times out because the machine is slow. One that must time out is dated in the past.
 TIMEOUT = 1000
 
 
-class Gateways(unittest.TestCase):
+class SchemeCase(unittest.TestCase):
     def setUp(self) -> None:
         stack = ExitStack()
         self.addCleanup(stack.close)
@@ -79,6 +79,17 @@ class Gateways(unittest.TestCase):
         self.assertEqual(bank.process.wait(PATIENCE_SECONDS), 1)
         self.assertIn(why, (bank.home / "log").read_text())
 
+    def planned(self, field: str) -> int:
+        return int(json.loads(self.command.run(f"restore {self.command.archive} --json"))[field])
+
+    def undo_restore(self) -> int:
+        mistaken = self.planned("parent_incarnation")
+        gone = ",".join(f"{replica}@{mistaken}" for replica in range(6))
+        self.command.restore_with(f"--from-incarnation=0 --bring-back --gone={gone}")
+        return mistaken
+
+
+class Gateways(SchemeCase):
     def test_each_kind_of_message_gets_its_answer(self) -> None:
         payer, payee = self.payer, self.payee
         paid = str(uuid.uuid4())
@@ -188,10 +199,9 @@ class Gateways(unittest.TestCase):
         returned = message("pacs.004", paid, 25)
         payee.put(returned)
         payee.receive("pacs.002", "")
-        reused = payer.pay(7, STRANGER)
-        self.assertEqual(self.result(reused), "RJCT AC01")
+        reused = self.settle(7)
 
-        # A restore makes the ledger forget the IDs at once, as the end of its window does in a day.
+        # A restore makes the ledger forget the paid IDs at once, as the end of its window does in a day.
         payer.stop()
         payee.stop()
         self.command.restore(kept)
@@ -204,8 +214,6 @@ class Gateways(unittest.TestCase):
         self.assertEqual(self.balance(2), 500)
 
         self.settle()
-        incarnation = (payer.home / "cursor").read_text().split()[-1]
-        self.command("operator", f"limits set --bank 1 --reconciled {incarnation}")
 
         # The bank goes round its gateway. The second result must not take the name of the first.
         self.hold_directly(reused, 7, message("pacs.008", reused, 7))
@@ -254,6 +262,28 @@ class Gateways(unittest.TestCase):
         post = json.loads(self.command("bank-2", f"lookup {paid} --json"))["hold"]["closed_by"]["position"]
         self.command("bank-2", f"return --position={post} --amount=25 --reason=FOCR")
         self.assertEqual(payer.receive("pacs.004", paid), Message(paid, "FOCR", 25))
+
+    def test_the_payee_is_told_when_the_operator_takes_money_back(self) -> None:
+        paid = self.settle(500)
+        self.command("operator", f"return {paid} --sender=1 --amount=25 --reason=FRAD")
+        self.settle()
+        whys = [it.read_text() for it in self.payee.home.glob("bad/*.why")]
+        self.assertEqual(len(whys), 1)
+        self.assertRegex(whys[0], "RETURN of EUR 0.25 from account 2 to 1.*the operator made it")
+
+    def test_a_refused_post_is_no_rejection(self) -> None:
+        self.payee.stop()
+        uetr = self.payer.pay(100)
+        self.payer.wait_for("the hold", lambda: not list(self.payer.home.glob("in/*")))
+        self.command("operator", "account freeze 2 --credits")
+        self.payee.start()
+        self.payee.wait_for("a refusal", lambda: "account_frozen" in self.command("operator", "log --json"))
+        self.command("operator", "account unfreeze 2")
+        self.settle()
+        self.assertEqual(self.payer.files("pacs.002", uetr), [])
+        self.command("operator", f"post {uetr} --sender=1")
+        self.assertEqual(self.result(uetr), "ACSC")
+        self.payee.receive("pacs.008", uetr)
 
     def test_a_gateway_does_not_start_in_a_currency_that_it_would_misreport(self) -> None:
         settings = self.payer.home / "gateway.properties"
@@ -349,15 +379,6 @@ class Gateways(unittest.TestCase):
         self.command.restore(kept)
         return [standing, undone], kept
 
-    def planned(self, field: str) -> int:
-        return int(json.loads(self.command.run(f"restore {self.command.archive} --json"))[field])
-
-    def undo_restore(self) -> int:
-        mistaken = self.planned("parent_incarnation")
-        gone = ",".join(f"{replica}@{mistaken}" for replica in range(6))
-        self.command.restore_with(f"--from-incarnation=0 --bring-back --gone={gone}")
-        return mistaken
-
     def assert_only_the_second_comes_again(self, uetrs: list[str]) -> None:
         self.payee.start()
         self.payer.start()
@@ -391,6 +412,8 @@ class Gateways(unittest.TestCase):
         self.assertEqual([self.result(it) for it in uetrs], ["ACSC", "RJCT AC01"])
         (payee.home / "customers.txt").write_text(f"{CUSTOMER}\n{STRANGER}\n")
         self.go_back_to(kept)
+        # The post waits for the payer's mark, so a later payment can overtake it.
+        payer.wait_for("the second result", lambda: len(payer.files("pacs.002", uetrs[0])) > 1)
         results = [[Message.read(it).result for it in payer.files("pacs.002", uetr)] for uetr in uetrs]
         self.assertEqual(results, [["ACSC"] * 2, ["RJCT AC01"] * 2])
         self.assertEqual(self.balance(2), 101)
@@ -478,8 +501,6 @@ class Gateways(unittest.TestCase):
         self.settle()
         self.command.restore(self.last_position())
         self.settle()
-        incarnation = (payer.home / "cursor").read_text().split()[-1]
-        self.command("operator", f"limits set --bank 1 --reconciled {incarnation}")
         self.payee.stop()
         payer.stop()
         kept = self.last_position()
@@ -605,3 +626,25 @@ class Gateways(unittest.TestCase):
         self.payee.start()
         self.assertEqual(self.result(uetr), "ACSC")
         self.assertIn("by another message", self.why_bad(payer, message("pacs.008", uetr, 100)))
+
+
+class LoadedLedger(SchemeCase):
+    def setUp(self) -> None:
+        self.uetr = str(uuid.uuid4())
+
+        def load(ledger: Ledger) -> None:
+            accounts = "id,bank,currency,overdraft_limit\n1,1,EUR,10000\n2,2,EUR,10000\n"
+            hold = f"{self.uetr},1,2,1250,hold,900000,{(datetime.now(UTC) - timedelta(days=2)).isoformat()}"
+            (ledger.home / "accounts.csv").write_text(accounts)
+            (ledger.home / "history.csv").write_text(f"id,from,to,amount,kind,timeout_seconds,created_at\n{hold}\n")
+            ledger("operator", "load accounts.csv history.csv")
+            ledger("operator", "open")
+
+        with mock.patch.object(Ledger, "open_accounts", load):
+            super().setUp()
+
+    def test_a_message_does_not_get_the_result_of_another_hold_with_its_uetr(self) -> None:
+        self.assertIn("already used", self.why_bad(self.payer, message("pacs.008", self.uetr, 1250)))
+        self.command("bank-2", f"post {self.uetr} --sender=1")
+        self.settle()
+        self.assertEqual(self.payer.files("pacs.002", self.uetr), [])

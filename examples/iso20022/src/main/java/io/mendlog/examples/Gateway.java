@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
@@ -53,6 +54,8 @@ abstract class Gateway {
   final Outbox out;
   final Rejects bad;
   final Progress progress;
+  final Failures failures;
+  final Reconciliation reconciliation;
 
   /** The pacs.008 of each hold, as the ledger accepted it. */
   final Spool payments;
@@ -94,10 +97,15 @@ abstract class Gateway {
     sent = Spool.open(home.path("sent"));
     progress = new Progress(home, ledger);
     payments = Spool.open(home.path("payments"));
+    failures = new Failures(Spool.open(home.path("failed")));
+    reconciliation = new Reconciliation(this);
   }
 
   /** Sends one of the bank's messages to the ledger. */
   abstract void send(byte[] message) throws IOException, InterruptedException;
+
+  /** The transfer that uses up the ID of a message which was sent, and failed. */
+  abstract Transfer toCancel(byte[] message) throws IOException;
 
   /** Handles some accepted transfers from the feed of an incarnation, in order. */
   abstract void receive(List<Entry> entries, long incarnation) throws IOException;
@@ -108,8 +116,8 @@ abstract class Gateway {
   /** Is called when the feed shows that an account of the bank has been opened. */
   void onAccountOpened() {}
 
-  /** Is called after a restore, before the feed goes on. It may be called more than once. */
-  void onRestore(long incarnation) throws IOException {}
+  /** Is called after a restore, once transfers may name the new incarnation. */
+  void onReconciled() {}
 
   /** Runs until the process ends. */
   final void run() throws IOException, InterruptedException {
@@ -141,20 +149,33 @@ abstract class Gateway {
     }
   }
 
-  /** Repeats a step until the ledger answers. Silence is never taken for a refusal. */
+  /** Repeats a step until the ledger answers it. Neither silence nor a fence is a refusal. */
   static void persist(Step step) {
     try {
       while (true) {
         try {
           step.run();
           return;
-        } catch (MendlogException.Unavailable | MendlogException.OutcomeUnknown silence) {
-          System.err.println("trying again: " + silence.getMessage());
-          Thread.sleep(RETRY_MILLIS);
+        } catch (MendlogException.Unavailable | MendlogException.OutcomeUnknown | Waiting notYet) {
+          pause(notYet.getMessage());
         }
       }
     } catch (IOException | InterruptedException fatal) {
       throw new IllegalStateException(fatal);
+    }
+  }
+
+  static void pause(String why) throws InterruptedException {
+    System.err.println("trying again: " + why);
+    Thread.sleep(RETRY_MILLIS);
+  }
+
+  /** The answer to some transfers. Throws {@link Waiting} if the ledger would not yet run them. */
+  static List<Receipt> await(CompletableFuture<List<Receipt>> submitted) {
+    try {
+      return Client.await(submitted);
+    } catch (MendlogException.Precondition fenced) {
+      throw new Waiting(fenced.getMessage());
     }
   }
 
@@ -191,11 +212,13 @@ abstract class Gateway {
       boolean isAnswered = out.has(id.toString(), "pacs.002");
       boolean isFirst = !sent.has(name);
       BadMessage.require(
+          !(isFirst && failures.has(id)), "the bank has withdrawn it, in " + failures.fileOf(id));
+      BadMessage.require(
           !(isFirst && isAnswered) && sent.putOnce(name, transfer.attachment().toByteArray()),
           "its UETR or RtrId is already used by another message, which may have been paid");
       try {
         submit(transfer, subject);
-      } catch (MendlogException.Invalid | MendlogException.Precondition neverRan) {
+      } catch (MendlogException.Invalid neverRan) {
         // No earlier attempt can have run either, so a corrected message may have the ID.
         if (isFirst) {
           Files.delete(sent.path(name));
@@ -205,53 +228,32 @@ abstract class Gateway {
     }
   }
 
-  /**
-   * A client whose transfers pass the fence of the restore that began an incarnation. The feed must
-   * have reached that incarnation, which shows that no refusal that was acted on has been given up.
-   */
-  final Client ledgerIn(long incarnation) {
-    return incarnation == 0 ? ledger : ledger.inIncarnation(incarnation);
-  }
-
-  /** Throws {@code failure}, unless it may be the fence of a restore that ended an incarnation. */
-  final void requireRestoredSince(long incarnation, MendlogException failure) {
-    if (Client.await(ledger.incarnation()) == incarnation) {
-      throw failure;
-    }
-  }
-
   /** Acts on the ledger's decision, once a restore could not give it up unnoticed. */
   private void submit(Transfer transfer, Messages.Subject subject)
       throws IOException, InterruptedException {
-    while (true) {
-      long incarnation = progress.begun().incarnation();
-      Receipt receipt;
-      try {
-        receipt = Client.await(ledgerIn(incarnation).pay(transfer));
-      } catch (MendlogException.Refused refused) {
-        receipt = refused.receipt();
-      } catch (MendlogException.Precondition neverRan) {
-        requireRestoredSince(incarnation, neverRan);
-        progress.awaitBegun(Long.MAX_VALUE, incarnation);
-        continue;
-      }
-      if (progress.awaitBegun(receipt.position(), incarnation)) {
-        long position = receipt.position();
-        if (!receipt.accepted()) {
-          // The feed may hide a refusal that the operator got first.
-          String label = entryAt(position, incarnation).map(Gateway::label).orElse("" + position);
-          String reason = reasonFor(receipt.outcome());
-          report(transfer.id(), label, Messages.writeStatus(subject, label, Instant.now(), reason));
-        } else if (receipt.earlier()) {
-          // The feed answers only this bank's entries, and a repeat may have found the operator's.
-          BadMessage.require(
-              entryAt(position, incarnation).stream().allMatch(this::isOwn),
-              "the operator has already sent it, as entry %s, so it may have been paid"
-                  .formatted(position));
-        }
-        return;
-      }
+    long incarnation = reconciliation.incarnation();
+    Receipt receipt = await(ledger.inIncarnation(incarnation).submit(List.of(transfer))).get(0);
+    long position = receipt.position();
+    if (!progress.awaitBegun(position, incarnation)) {
+      throw new Waiting("the feed is in another incarnation");
     }
+    if (Reconciliation.isFailure(receipt)) {
+      failures.record(transfer.id(), position, incarnation);
+    }
+    try {
+      receipt.orThrow();
+    } catch (MendlogException.Refused refused) {
+      // The feed may hide a refusal that the operator got first.
+      String label = entryAt(position, incarnation).map(Gateway::label).orElse("" + position);
+      String reason = reasonFor(refused.outcome());
+      report(transfer.id(), label, Messages.writeStatus(subject, label, Instant.now(), reason));
+      return;
+    }
+    // The feed answers only this bank's entries, and a repeat may have found the operator's.
+    BadMessage.require(
+        !receipt.earlier() || entryAt(position, incarnation).stream().allMatch(this::isOwn),
+        "the operator has already sent it, as entry %s, so it may have been paid"
+            .formatted(position));
   }
 
   final Optional<Entry> entryAt(long position, long incarnation) {
@@ -384,18 +386,22 @@ abstract class Gateway {
   private void follow() throws IOException, InterruptedException {
     try (Feed feed = ledger.feed(Feed.Query.after(progress.finished()).follow())) {
       for (Feed.Page page : feed) {
-        if (page.cursor().incarnation() != progress.begun().incarnation()) {
+        long incarnation = page.cursor().incarnation();
+        if (incarnation != progress.begun().incarnation()) {
           progress.check();
           out.noteGivenUp(progress.begun().position(), this::stands);
           out.retireGivenUp(progress.begun().position());
-          onRestore(page.cursor().incarnation());
+        }
+        if (incarnation != reconciliation.incarnation()) {
+          reconciliation.run(incarnation);
+          onReconciled();
         }
         progress.begin(page.cursor());
         if (page.entries().stream().anyMatch(entry -> entry.account().isPresent())) {
           onAccountOpened();
         }
         var transfers = page.entries().stream().filter(entry -> entry.transfer().isPresent());
-        receive(transfers.filter(Entry::accepted).toList(), page.cursor().incarnation());
+        receive(transfers.filter(Entry::accepted).toList(), incarnation);
         progress.finish(page.cursor());
       }
     }

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.mendlog.client.Client;
 import io.mendlog.client.Entry;
-import io.mendlog.client.Feed;
 import io.mendlog.client.Hold;
 import io.mendlog.client.MendlogException;
+import io.mendlog.client.Receipt;
 import io.mendlog.client.Sender;
 import io.mendlog.client.Transfer;
 import java.io.IOException;
@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
 
 /**
@@ -38,6 +39,9 @@ public final class Payee extends Gateway {
   private final Set<String> customers;
 
   private final Presence presence;
+
+  /** Has a permit whenever a hold that the feed has passed may still need its answer. */
+  private final Semaphore unanswered = new Semaphore(1);
 
   private Payee(Path directory) throws IOException {
     super(directory);
@@ -69,6 +73,7 @@ public final class Payee extends Gateway {
     // A gateway that cannot follow its feed would answer no hold, so it must not sign on.
     persistUnlessStale(progress::check);
     presence.start();
+    new Thread(() -> persist(this::answerLate)).start();
   }
 
   @Override
@@ -76,26 +81,58 @@ public final class Payee extends Gateway {
     presence.readAccounts();
   }
 
-  /** Answers the open holds that the feed has passed, since the restore gave up their answers. */
   @Override
-  void onRestore(long incarnation) throws IOException {
-    Feed.Cursor passed = progress.finished();
+  void onReconciled() {
+    unanswered.release();
+  }
+
+  /**
+   * Answers the holds whose answers a restore has given up or fenced. A post may wait for its
+   * payer's mark, and that mark for a void, so no answer may hold up another, or the feed. A client
+   * merges concurrent transfers into one request, which is fenced whole, so these have their own.
+   */
+  private void answerLate() throws InterruptedException {
+    try (Client alone = scheme.connect()) {
+      while (true) {
+        unanswered.acquire();
+        unanswered.drainPermits();
+        persistUnlessStale(() -> answerOpenHolds(alone));
+      }
+    }
+  }
+
+  private void answerOpenHolds(Client alone) throws IOException {
+    long incarnation = reconciliation.incarnation();
+    var passed = progress.begun();
+    if (passed.incarnation() != incarnation) {
+      throw new Waiting("the feed is in another incarnation");
+    }
+    Waiting fenced = null;
     var first = Hold.Query.first(HOLDS_PER_PAGE).incoming().withoutReferences();
     List<Hold> holds = Client.await(ledger.openHolds(first));
     while (!holds.isEmpty()) {
-      receive(
-          holds.stream()
-              .filter(hold -> hold.firm() && hold.position() <= passed.position())
-              .flatMap(hold -> entryAt(hold.position(), passed.incarnation()).stream())
-              .toList(),
-          incarnation);
+      for (Hold hold : holds) {
+        boolean isOurs = hold.firm() && hold.creditAccount() == scheme.self.account();
+        if (isOurs && hold.position() <= passed.position()) {
+          Entry entry = entryAt(hold.position(), incarnation).orElseThrow();
+          Transfer answer = answer(entry, entry.transfer().orElseThrow());
+          try {
+            await(alone.inIncarnation(incarnation).submit(List.of(answer)));
+          } catch (Waiting notYet) {
+            fenced = notYet;
+          }
+        }
+      }
       holds = Client.await(ledger.openHolds(first.after(holds.get(holds.size() - 1))));
+    }
+    if (fenced != null) {
+      throw fenced;
     }
   }
 
   @Override
   void receive(List<Entry> entries, long incarnation) throws IOException {
-    List<CompletableFuture<?>> answers = new ArrayList<>();
+    List<CompletableFuture<List<Receipt>>> answers = new ArrayList<>();
     for (Entry entry : entries) {
       Transfer transfer = entry.transfer().orElseThrow();
       boolean isIncoming = transfer.creditAccount() == scheme.self.account();
@@ -104,21 +141,22 @@ public final class Payee extends Gateway {
         // Every hold is recorded, so that its post is not taken for an earlier one's with its ID.
         payments.put(nameOfHold(transfer), transfer.attachment().toByteArray());
         if (transfer.firm()) {
-          answers.add(ledgerIn(incarnation).submit(List.of(answer(entry, transfer))));
+          answers.add(ledger.inIncarnation(incarnation).submit(List.of(answer(entry, transfer))));
         }
       } else if (isIncoming && transfer.kind() == Transfer.Kind.POST) {
         credit(entry, transfer);
-      } else if (isOutgoing && isOwn(entry) && transfer.kind() == Transfer.Kind.RETURN) {
+      } else if (isOutgoing && transfer.kind() == Transfer.Kind.RETURN) {
         confirmReturn(entry, transfer);
       }
     }
-    // The outcomes do not matter here. An answer that came too late is refused, and the customer is
-    // credited only for a post that the feed shows as accepted.
-    try {
-      answers.forEach(Client::await);
-    } catch (MendlogException.Precondition neverRan) {
-      // After a restore, onRestore answers each hold that is still open.
-      requireRestoredSince(incarnation, neverRan);
+    // The outcomes do not matter here. A refused post leaves its hold open until it expires, and the
+    // customer is credited only for a post that the feed shows as accepted.
+    for (var answer : answers) {
+      try {
+        await(answer);
+      } catch (Waiting fenced) {
+        unanswered.release();
+      }
     }
   }
 
@@ -172,22 +210,41 @@ public final class Payee extends Gateway {
   @Override
   void send(byte[] message) throws IOException, InterruptedException {
     Messages.Return wanted = Messages.readReturn(message, scheme);
-    UUID uetr = wanted.subject().uetr();
-    Scheme.Member member = wanted.payer().orElseGet(() -> payerOf(uetr));
-    int payer = member.bank();
-    Optional<Instant> given = wanted.paymentDate();
-    Instant paymentDate = given.isPresent() ? given.get() : dateOf(uetr, member);
-    Transfer transfer =
-        Client.await(ledger.returnable(Sender.bank(payer), uetr, paymentDate))
-            .payBack(wanted.amount())
-            .withIdAndOriginalDate(
-                idFor("return " + payer + " " + uetr + " " + wanted.id()), wanted.date())
-            .withReason(wanted.reason())
-            .withAttachment(message);
+    Transfer transfer = returnFor(wanted).withAttachment(message);
     BadMessage.require(
         transfer.debitAccount() == scheme.self.account(),
         "that payment was not made to this gateway's account");
     pay(transfer, wanted.describing(transfer, originalId(transfer)).subject());
+  }
+
+  @Override
+  Transfer toCancel(byte[] message) throws IOException {
+    Messages.Return failed = Messages.readReturn(message, scheme);
+    try {
+      return returnFor(failed).withAttachment(message);
+    } catch (MendlogException.NotFound | MendlogException.Precondition lost) {
+      // The payment may come back, so another transfer must use up the return's ID.
+      Scheme.Member payer = payerOf(failed);
+      return named(Transfer.of(scheme.self.account(), payer.account(), 1), failed, payer);
+    }
+  }
+
+  private Transfer returnFor(Messages.Return wanted) throws IOException {
+    UUID uetr = wanted.subject().uetr();
+    Scheme.Member payer = payerOf(wanted);
+    Optional<Instant> given = wanted.paymentDate();
+    Instant paymentDate = given.isPresent() ? given.get() : dateOf(uetr, payer);
+    var payment = Client.await(ledger.returnable(Sender.bank(payer.bank()), uetr, paymentDate));
+    return named(payment.payBack(wanted.amount()), wanted, payer).withReason(wanted.reason());
+  }
+
+  private static Transfer named(Transfer transfer, Messages.Return wanted, Scheme.Member payer) {
+    UUID id = idFor("return " + payer.bank() + " " + wanted.subject().uetr() + " " + wanted.id());
+    return transfer.withIdAndOriginalDate(id, wanted.date());
+  }
+
+  private Scheme.Member payerOf(Messages.Return wanted) {
+    return wanted.payer().orElseGet(() -> payerOf(wanted.subject().uetr()));
   }
 
   /** The member that paid under a UETR, for a return that does not say. */
@@ -214,6 +271,10 @@ public final class Payee extends Gateway {
 
   private void confirmReturn(Entry entry, Transfer made) throws IOException {
     byte[] message = made.attachment().toByteArray();
+    if (!isOwn(entry)) {
+      setAside(entry, message, new BadMessage("the operator made it, and not this bank"));
+      return;
+    }
     if (message.length == 0) {
       System.err.println("entry " + entry.position() + " is a return that had no pacs.004");
       return;

@@ -8,6 +8,7 @@ import io.mendlog.client.Transfer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 
@@ -28,7 +29,13 @@ public final class Payer extends Gateway {
     for (Path file : payments.files(".xml")) {
       String name = file.getFileName().toString();
       if (name.matches("[^.]+\\.xml")) {
-        sent.putOnce(name, Files.readAllBytes(file));
+        byte[] message = Files.readAllBytes(file);
+        sent.putOnce(name, message);
+        try {
+          payments.putOnce(nameOfHold(holdFor(Messages.readPayment(message, scheme))), message);
+        } catch (BadMessage unusable) {
+          System.err.println(file + " will get no pacs.002: " + unusable.getMessage());
+        }
         Files.delete(file);
       }
     }
@@ -37,13 +44,20 @@ public final class Payer extends Gateway {
   @Override
   void send(byte[] message) throws IOException, InterruptedException {
     Messages.Payment payment = Messages.readPayment(message, scheme);
-    long payee = payment.payee().account();
-    Transfer hold =
-        Transfer.firmHold(scheme.self.account(), payee, payment.amount(), scheme.timeout)
-            .withIdAndOriginalDate(payment.subject().uetr(), payment.date())
-            .withReference(payment.subject().endToEndId())
-            .withAttachment(message);
+    Transfer hold = holdFor(payment).withAttachment(message);
     pay(hold, payment.describing(hold).subject());
+  }
+
+  @Override
+  Transfer toCancel(byte[] message) {
+    return holdFor(Messages.readPayment(message, scheme)).withAttachment(message);
+  }
+
+  private Transfer holdFor(Messages.Payment payment) {
+    long payee = payment.payee().account();
+    return Transfer.firmHold(scheme.self.account(), payee, payment.amount(), scheme.timeout)
+        .withIdAndOriginalDate(payment.subject().uetr(), payment.date())
+        .withReference(payment.subject().endToEndId());
   }
 
   @Override
@@ -51,7 +65,7 @@ public final class Payer extends Gateway {
     for (Entry entry : entries) {
       Transfer transfer = entry.transfer().orElseThrow();
       if (transfer.debitAccount() == scheme.self.account()) {
-        receiveOutgoing(entry, transfer);
+        receiveOutgoing(entry, transfer, incarnation);
       } else if (transfer.creditAccount() == scheme.self.account()
           && transfer.kind() == Transfer.Kind.RETURN) {
         reportReturn(entry, transfer);
@@ -59,7 +73,7 @@ public final class Payer extends Gateway {
     }
   }
 
-  private void receiveOutgoing(Entry entry, Transfer made) throws IOException {
+  private void receiveOutgoing(Entry entry, Transfer made, long incarnation) throws IOException {
     UUID uetr = made.holdId().orElse(made.id());
     if (entry.payment().isPresent()) {
       payments.put(entry.position() + ".uetr", uetr.toString().getBytes(UTF_8));
@@ -72,13 +86,17 @@ public final class Payer extends Gateway {
         sent.putOnce(uetr + ".xml", message);
       }
     } else if (made.holdId().isPresent()) {
-      reportResult(entry, made, uetr);
+      reportResult(entry, made, uetr, incarnation);
     }
   }
 
-  /** The ledger decides. The payee's pacs.002 is passed on only if it says the same. */
-  private void reportResult(Entry entry, Transfer closing, UUID uetr) throws IOException {
-    byte[] ours = payments.get(nameOfHold(closing)).orElse(sentUnder(uetr));
+  /**
+   * Reports the entry that closed a hold. A refused post closes nothing, and so is no result. The
+   * payee's pacs.002 is passed on only if it says the same as the ledger.
+   */
+  private void reportResult(Entry entry, Transfer closing, UUID uetr, long incarnation)
+      throws IOException {
+    byte[] ours = payments.get(nameOfHold(closing)).orElse(new byte[0]);
     if (ours.length == 0) {
       System.err.println("entry " + entry.position() + " closes a hold that had no pacs.008");
       return;
@@ -92,6 +110,9 @@ public final class Payer extends Gateway {
     } catch (BadMessage problem) {
       setAside(entry, ours, problem);
       return;
+    }
+    if (!isPaid && Arrays.equals(ours, sentUnder(uetr))) {
+      failures.record(uetr, entry.position(), incarnation);
     }
     String reason = isPaid ? "" : whyRejected(closing);
     byte[] status = closing.attachment().toByteArray();

@@ -33,6 +33,9 @@ final class Scheme {
   final Duration timeout;
   final Member self;
 
+  /** Whether nothing else sends transfers with the bank's certificates. */
+  final boolean isOnlySender;
+
   Scheme(Path file) throws IOException {
     settings.load(new StringReader(Files.readString(file).replaceFirst("^\\uFEFF", "")));
     for (String key : settings.stringPropertyNames()) {
@@ -47,6 +50,11 @@ final class Scheme {
     }
     timeout = Duration.ofSeconds(Long.parseLong(setting("timeout-seconds")));
     self = member("the setting bic", List.of(setting("bic")));
+    String onlySender = settings.getProperty("only-sender", "false").strip();
+    if (!onlySender.matches("(?i)true|false")) {
+      throw new IllegalArgumentException("the setting only-sender must be true or false");
+    }
+    isOnlySender = Boolean.parseBoolean(onlySender);
   }
 
   Client connect() {

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.transform.Result;
+import javax.xml.transform.dom.DOMResult;
 import javax.xml.transform.dom.DOMSource;
 import javax.xml.transform.stream.StreamResult;
 import javax.xml.transform.stream.StreamSource;
@@ -119,7 +120,8 @@ final class Xml<T extends AbstractMX> {
       Element root = Envelope.messageIn(tree(xml));
       String given = Objects.requireNonNullElse(root.getNamespaceURI(), "missing");
       require(namespace.equals(given), "it is not a " + name + ": its namespace is " + given);
-      validate(new DOMSource(root));
+      validate(root);
+      Dates.normalize(root);
       AbstractMX message = AbstractMX.parse(root);
       require(type.isInstance(message), "it is not a " + name);
       return type.cast(message);
@@ -130,8 +132,11 @@ final class Xml<T extends AbstractMX> {
     }
   }
 
-  /** Reports every error, since the first for a bad value does not name its element. */
-  private void validate(DOMSource document) throws SAXException, IOException {
+  /**
+   * Gives each element its type. Reports every error, since the first for a bad value does not name
+   * its element.
+   */
+  private void validate(Element root) throws SAXException, IOException {
     var errors = new StringJoiner(" ");
     var validator = schema.newValidator();
     validator.setErrorHandler(
@@ -141,7 +146,7 @@ final class Xml<T extends AbstractMX> {
             errors.add(error.getMessage());
           }
         });
-    validator.validate(document);
+    validator.validate(new DOMSource(root), new DOMResult(root));
     require(errors.length() == 0, "it is not a valid " + name + ": " + errors);
   }
 
