@@ -5,6 +5,7 @@ Dated measurements, each with its commits and machines. A page describes the cod
 summarizes the latest. The reviewers on these pages were models.
 
 | Date | Page | Covers |
+| 2027-01-10 | [900 banks through a lossy restore](2027-01-10-900-banks-through-a-restore.md) | No invoice paid twice, with late and silent banks, and how long payments stopped |
 |---|---|---|
 | 2027-01-10 | [The last seeds and planted bugs](2027-01-10-final-seeds-and-planted-bugs.md) | 14,500 seeds, of which two still fail, and a whole run of the planted bugs |
 | 2027-01-10 | [The outside scripts and the audit](2027-01-10-outside-scripts.md) | All 284 cases on two builds, the ports, and a stall of full disks |
