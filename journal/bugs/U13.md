@@ -13,3 +13,5 @@
 **Tests.** `a_refused_post_says_that_its_hold_must_be_voided`, the shared case of firm holds, and `clients/conformance/finality.py`.
 
 **Cost.** A payer needs a void before it pays in another way. After a firm hold it must wait for the payee, or for the expiry.
+
+**In the replica,** a check searches both banks' and the operator's IDs for the same post, and leaves a refused one in doubt while its hold is open. A write keeps its logged outcome, for [these reasons](../one-verdict.md#posts). The test is `a_post_is_found_whoever_sent_it_and_is_not_called_refused_while_its_hold_is_open`.

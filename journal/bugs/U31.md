@@ -23,6 +23,8 @@ An independent test of 0.6.0 found it. `"Invoice 88 "` was loaded as `Invoice 88
 The reader that `load` shares with `import` trims every field. It now also keeps what was between the quotes, and `load` takes that for the reference. Derived IDs still hash the trimmed text, so no line is loaded or paid twice.
 PostgreSQL does not quote a trailing space by itself, so the recipe has `FORCE_QUOTE`.
 
-**Limit.** `import` still trims, or a file that 0.6.0 had imported would conflict with itself. So a bank that repeats such a loaded payment with `import` gets a conflict.
+**Limit.** `import` still trims, or a file that 0.6.0 had imported would conflict with itself. So the replica ignores the spaces around a reference when it compares a repeat with a loaded entry.
+
+It also ignores what no file can give: the attachment, the link, the timeout, `firm` and the terms. A hold or a return matches a loaded payment. `a_loaded_transfer_is_the_same_whatever_its_file_could_not_give` tests that.
 
 Test: `a_quoted_reference_is_kept_as_it_is_and_its_derived_id_is_that_of_the_trimmed_one`.

@@ -60,7 +60,7 @@ func (l *Load) shareIDs() {
 		}
 		write := b.request(t)
 		b.remember(write, b.send(write))
-		request := &api.GetTransfersRequest{Ids: []string{sent.pick().Id}, OwnOnly: oneIn(2), SeveralLegs: l.level.Load() >= machinesLevel}
+		request := &api.GetTransfersRequest{Ids: []string{sent.pick().Id}, OwnOnly: oneIn(2)}
 		request.IncludeKept = request.OwnOnly && oneIn(2)
 		call := Call{Method: GetTransfers, Replica: l.anyReplica(), Caller: writers[rand.IntN(len(writers))].caller}
 		l.Ask(call, callLimit, request, new(api.GetTransfersResponse))

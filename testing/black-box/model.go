@@ -396,7 +396,7 @@ func (m *Model) noteRepeat(item Item) {
 		return
 	}
 	owner := m.ownerInUse(SentID{bank, item.id.id}, item.Position)
-	if owner == 0 && m.window.IsBefore(item.Entry) || owner != m.ownerInUse(item.id, item.Position) {
+	if (owner == 0 || m.level >= machinesLevel) && m.window.IsBefore(item.Entry) || owner != m.ownerInUse(item.id, item.Position) {
 		m.repeatedAt[SentID{bank, item.id.id}] = item.Position
 		m.repeats[item.id.id] = append(m.repeats[item.id.id], bank)
 	}

@@ -98,7 +98,7 @@ func (l *Load) readOnce(replica int) {
 		l.Ask(call, callLimit, request, new(api.GetTransfersResponse))
 	case draw < 120 && l.level.Load() >= finalityLevel:
 		request := l.search(3)
-		request.OwnOnly, request.IncludeKept, request.SeveralLegs = true, true, l.level.Load() >= machinesLevel
+		request.OwnOnly, request.IncludeKept = true, true
 		call.Method = GetTransfers
 		l.Ask(call, callLimit, request, new(api.GetTransfersResponse))
 	case draw < 300:

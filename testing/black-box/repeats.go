@@ -14,12 +14,20 @@ type Repeats struct {
 	wasPaid map[SentID]bool
 }
 
-// withoutRepeats returns the part of a write's answer that must be the same on every attempt. The rest may depend on
-// the archive, and on the release that answers.
-func withoutRepeats(reply []byte) []byte {
+// withoutRepeats returns the part of a write's answer that must be the same on every attempt, as its entries have it. The
+// rest may depend on the archive, and on the release that answers.
+func withoutRepeats(reply []byte, entries []*api.Entry) []byte {
 	answer := decode[api.WriteResponse](reply)
 	if len(answer.Repeats) == 0 {
 		return reply
+	}
+	for _, repeat := range answer.Repeats {
+		// An unverifiable ID is called a duplicate if its transfer was paid, or may have been.
+		mayBePaid := repeat.FirstOutcome == accepted || repeat.Kind == api.RepeatKind_REPEAT_KIND_UNKNOWN
+		if i := int(repeat.Index); i < min(len(entries), len(answer.Outcomes)) && mayBePaid &&
+			entries[i].Outcome == unverifiable && answer.Outcomes[i] == duplicate {
+			answer.Outcomes[i] = unverifiable
+		}
 	}
 	answer.Repeats = nil
 	return encode(answer)
@@ -97,7 +105,8 @@ func (r *Replay) isTrueRepeat(caller uint32, sent *api.Transfer, repeat *api.Rep
 	}
 	shown := first
 	if caller != operator && first.SenderBank != caller {
-		if r.model.SentFor(first) != caller {
+		hasClosedItsHold := sent.HoldId != "" && first.Outcome == accepted && slices.Contains(r.model.Parties(sent), caller)
+		if r.model.SentFor(first) != caller && !hasClosedItsHold {
 			return false
 		}
 		shown = r.shownToPayer(caller, first)

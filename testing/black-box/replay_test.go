@@ -154,6 +154,7 @@ func TestTheOperatorsLookUpFindsTheBanksTransferThatItRepeated(t *testing.T) {
 	}
 	for level, want := range map[uint32]uint64{finalityLevel: 3, keptIDsLevel: 2} {
 		r := &Replay{model: NewModel(3, level), History: new(History)}
+		r.members = map[uint32]bool{1: true}
 		for i := range log {
 			r.model.Run(r.model.index.add(log[i : i+1]))
 		}

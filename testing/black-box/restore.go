@@ -135,7 +135,7 @@ func (r *Restore) checkKept() {
 			}
 			entries := log[first-start-1 : min(last, r.kept)-start]
 			r.Count("acknowledged items found in the restored log", len(entries))
-			if !slices.Equal(write.first.Request, requestOf(entries)) || !slices.Equal(withoutRepeats(call.Reply), answerTo(entries)) {
+			if !slices.Equal(write.first.Request, requestOf(entries)) || !slices.Equal(withoutRepeats(call.Reply, entries), answerTo(entries)) {
 				r.Break(Restored, "%v was answered at %d, where the restored log has %v", call, first, entries[0])
 			}
 		}

@@ -124,7 +124,11 @@ func (w *Window) Note(entries []*api.Entry, level uint32) {
 			if date, ok := dateInID(entry); ok && level >= finalityLevel && !w.IsUndated(entry) {
 				request.latest = max(request.latest, date)
 			}
-			if date := entry.TransferOrNote().GetCreatedAt(); date > entry.Time+furthestAhead {
+			date := entry.TransferOrNote().GetCreatedAt()
+			if inID, ok := dateInID(entry); ok && inID <= w.allowed {
+				date = max(date, inID)
+			}
+			if date > entry.Time+furthestAhead {
 				w.allowedDates[entry.Position] = date
 			}
 		}

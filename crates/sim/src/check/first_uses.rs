@@ -337,12 +337,12 @@ impl Asked<'_> {
             kind: asked.kind,
             amount: asked.amount,
             terms: asked.terms,
+            reference: asked.reference,
             ..redated
         };
-        has_kind
-            && has_amount
-            && bare == asked
-            && entry.annex.get().long_reference == self.annex.long_reference
+        let reference = Some(self.annex.long_reference).filter(|it| !it.is_empty());
+        let reference = reference.unwrap_or(asked.reference.as_str());
+        has_kind && has_amount && bare == asked && entry.reference().trim() == reference.trim()
     }
 }
 

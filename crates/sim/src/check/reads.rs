@@ -509,7 +509,7 @@ fn look_up(
             let was_theirs = |id| model.may_see(caller, id) && model.opened_at[&id] <= position;
             let is_wanted =
                 only.is_some() || is_accepted_transfer(entry) || is_sent_for(model, entry, caller);
-            let is_later_leg = model.loading.later_legs.contains(&position);
+            let is_later_leg = model.loading.later_legs.contains(&position) && sender.is_some();
             let is_for = |it| {
                 it == sent_by && !is_later_leg || model.took_for(Owner::Sender(it), id, position)
             };

@@ -64,7 +64,7 @@ impl StateMachine {
         let holds = ids.iter().map(|id| old_holds.get(id).copied());
         let own = Vec::from_iter(holds.zip(in_index).map(|(hold, it)| hold.or(it)));
         let duplicates = self.duplicates_among(position, own.iter().flatten().copied())?;
-        for (&id, own) in ids.iter().zip(own) {
+        for (&id, &own) in ids.iter().zip(&own) {
             match own {
                 Some(own) if !duplicates.contains(&own) => candidates.push(own),
                 None if placed_for.contains_key(&id) => {}
@@ -73,6 +73,10 @@ impl StateMachine {
                     not_own.push(id);
                 }
             }
+        }
+        if sender.is_none() && caller == Caller::Operator {
+            let own = ids.iter().copied().zip(own);
+            candidates.extend(self.loaded_legs(position, window.clone(), include_kept, own)?);
         }
         let mut visible = Vec::new();
         if owner != Caller::Operator {
@@ -113,6 +117,29 @@ impl StateMachine {
             position,
             Found::TransfersOrKept(entries, horizon, forgotten),
         ))
+    }
+
+    /// The loaded entries of each ID whose use by the operator, which is in `own`, was loaded. The operator has sent
+    /// every leg of such a payment, but only the first has its key.
+    fn loaded_legs(
+        &self,
+        position: Position,
+        epochs: Range<u32>,
+        include_kept: bool,
+        own: impl Iterator<Item = (TransferId, Option<Position>)> + Clone,
+    ) -> Result<Vec<Position>, Damage> {
+        self.read(position, |reader| {
+            let Some(loaded) = (reader.loading)().stretches().last().copied() else {
+                return Ok(Vec::new());
+            };
+            let own = own
+                .clone()
+                .filter(|it| it.1.is_some_and(|at| at <= loaded.last));
+            let ids = Vec::from_iter(own.map(|it| it.0));
+            let mut legs = all_owners(reader, epochs.clone(), include_kept, ids)?;
+            legs.retain(|&it| it <= loaded.last);
+            Ok(legs)
+        })
     }
 
     /// The positions in `epochs` that a search of a range of time must read.

@@ -30,6 +30,22 @@ async fn a_closed_cycle_uses_the_cap_until_two_operators_record_its_settlement()
     run("bank-1", pay).assert_fails(3, "cap");
     run("operator", "cycle close 2").assert_fails(3, "mendlog cycle settle");
 
+    // Bug S413. The leaf of that refusal hides its reason, so its receipt always proves it.
+    let limits = cluster.curl(
+        "certs/operator",
+        "LedgerService/GetLimits",
+        &serde_json::json!({}),
+    );
+    let position = limits.unwrap()["position"].as_str().unwrap().to_owned();
+    let keys = run("operator", "receipt keys").assert_ok();
+    std::fs::write(cluster.root().join("keys"), keys).unwrap();
+    let line = format!("receipt get --position {position} --output close");
+    run("operator", &line).assert_ok();
+    let proved = cluster
+        .run("receipt verify-entry close --keys keys --json")
+        .assert_ok();
+    assert!(proved.contains("too_many_unsettled_cycles"), "{proved}");
+
     run("operator", "limits set --default --unsettled-cycles 101").assert_fails(2, "at most 100");
     run("bank-1", "cycle settle 1").assert_fails(1, "operator");
     for (mistake, saying) in [

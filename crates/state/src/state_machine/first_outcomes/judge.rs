@@ -98,8 +98,8 @@ impl Asked<'_> {
         (sent.id, sent.debit, sent.credit) == (loaded.id, loaded.debit, loaded.credit)
             && has_kind
             && has_amount
-            // Release 0.6.0 trimmed the references that it loaded.
-            && [own_reference, own_reference.trim()].contains(&reference)
+            // `import` trims its references, and so did release 0.6.0's `load`.
+            && own_reference.trim() == reference.trim()
     }
 
     /// Records an entry with the transfer's ID. If it resembles the transfer, it must have its attachment.

@@ -6,8 +6,8 @@ use fastrand::Rng;
 use mendlog_base::{Level, Position, Timestamp};
 use mendlog_ledger::Outcome::{self, *};
 use mendlog_ledger::{
-    Annex, BankId, Caller, ClientId, Control, Operation, Reason, Reference, Request, RequestId,
-    Transfer, TransferId, TransferKind,
+    AccountId, Annex, BankId, Caller, ClientId, Control, Operation, Reason, Reference, Request,
+    RequestId, Transfer, TransferId, TransferKind,
 };
 use mendlog_state::FirstUse::{self, Conflict, InDoubt, NeverRan, Provisional, Same};
 use mendlog_state::{Entry, Found, Query, Stage};
@@ -242,7 +242,7 @@ fn a_loaded_transfer_is_the_same_whatever_its_file_could_not_give() {
         archived,
         &[Operation::Control(Control::BeginLoading { client })],
     );
-    operate(archived, &[account(1), account(3)]);
+    operate(archived, &[account(1), account(2), account(3)]);
     let line = |id, kind| Transfer {
         kind,
         created_at: Some(Timestamp(1)),
@@ -256,10 +256,17 @@ fn a_loaded_transfer_is_the_same_whatever_its_file_could_not_give() {
         &[Operation::Transfer(line(1, TransferKind::Immediate))],
     );
     let held = load(archived, &[Operation::Transfer(line(2, hold(9000)))]);
+    let next_leg = Transfer {
+        debit: AccountId(2),
+        ..line(1, TransferKind::Immediate)
+    };
+    let passed_on = load(archived, &[Operation::Transfer(next_leg)]);
     operate(archived, &[Operation::Control(Control::EndLoading)]);
 
     let rng = &mut Rng::with_seed(1);
     let round = &mut Round::new(archived, rng, 0, String::new());
+    let legs = round.positions(OPERATOR, Query::Transfers(vec![next_leg.id]));
+    assert_eq!(legs, [paid, passed_on]);
     let told = |transfer: Transfer| {
         let sent = Transfer {
             loaded: false,
