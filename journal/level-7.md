@@ -24,5 +24,6 @@ The cluster rolled forward, back and forward again, was raised, and lost all pow
 
 **The run failed.** 17 of the checker's 18 verdicts held, and *convergent* did not. After the load, the checker looks up old transfers at every replica at once. Five of those calls got `UNAVAILABLE` after 4 s, since "the read of the archive has not finished".
 No answer was wrong. Too few cores may be the cause, but that has not been shown. The next step is the same run on more cores, and with 0.6.0 alone as a control.
+`mendlog bench` failed too. It had no wrong answer, but most of its 900 TLS clients' requests timed out, and it could not learn 486 outcomes. Its longest pause began 20 s into the run, when every replica still ran 0.6.0.
 
 Two earlier attempts ended early. In one, 0.6.0 refused the set-up's limit for a bank with no account, which 0.5.0 had allowed. The other was stopped, because its 170 s of load would not have covered three rounds.
