@@ -25,7 +25,7 @@ fn loaded_transfers_keep_their_times_and_are_never_paid_again() {
         let mut host = golden.start();
         let mut loaded = read_log(&mut host);
         loaded.retain(|it| {
-            matches!(it.result, Some((Operation::Transfer(it), Outcome::Accepted)) if it.loaded)
+            matches!(it.result, Some((Operation::Transfer(it), Outcome::Accepted)) if it.loaded && it.debit == history()[0].debit)
         });
         let times = Vec::from_iter(loaded.iter().map(|it| Some(it.shown_time())));
         assert_eq!(times, history().map(|it| it.created_at));

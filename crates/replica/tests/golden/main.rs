@@ -6,6 +6,7 @@ mod contents;
 mod dump;
 mod host;
 mod level_6;
+mod level_7;
 mod members;
 mod migration;
 mod script;
@@ -27,7 +28,7 @@ use host::{FOUNDED_AT, Host};
 use script::{OPEN_HOLD, finality, first_payment, from_bank, request, transfer};
 
 /// The highest level that has golden files.
-const RELEASED: Level = Level::V6;
+const RELEASED: Level = Level::V7;
 
 /// A golden ledger: the data directory and archive that were written by the release that introduced
 /// compatibility level `level`.
@@ -346,12 +347,7 @@ fn the_first_golden_ledger_has_every_kind_of_table_and_entry_of_its_level() {
 /// Without its golden files, a release's formats would bind no later one.
 #[test]
 fn the_newest_level_has_golden_files() {
-    // Level 7's are written after its last rule.
-    assert_eq!(
-        RELEASED.max(Level::V7),
-        Level::NEWEST,
-        "see testing/golden/README.md"
-    );
+    assert_eq!(RELEASED, Level::NEWEST, "see testing/golden/README.md");
 }
 
 #[test]

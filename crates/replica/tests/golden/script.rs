@@ -3,6 +3,7 @@
 
 pub mod finality;
 pub mod level_6;
+pub mod level_7;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -94,6 +95,7 @@ pub fn run() -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
     let offered = Level::NEWEST;
     let host = Host::start(&disk, &bucket, offered, FOUNDED_AT);
     let mut script = Script { host, requests: 0 };
+    script.load_legs();
     script.load();
     script.open_accounts([1, 2, 3, 4, 5]);
     script.pay();
@@ -104,6 +106,8 @@ pub fn run() -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
     script.use_ids();
     script.sweep_and_recover();
     script.settle();
+    script.return_leg();
+    script.date_ahead(1);
     script.use_roles();
     script.fill(100..104);
 
@@ -112,7 +116,9 @@ pub fn run() -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
     script.control(&[Control::Open {
         incarnation: plan.founding.incarnation,
     }]);
-    script.reconcile();
+    script.mark_by_two(Some(level_6::PAYEE));
+    script.mark_after_restore();
+    script.date_ahead(2);
     // The restore has closed the earlier proposal.
     script.take_step(Step::Proposes, Outcome::Proposed);
     script.fill(200..214);

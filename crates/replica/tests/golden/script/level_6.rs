@@ -20,7 +20,7 @@ pub const PAYEE: BankId = BankId(9);
 pub const UNSETTLED_CYCLE: u64 = 3;
 
 const DAY: u32 = 86_400;
-const NANOS_PER_SECOND: u64 = 1_000_000_000;
+pub(super) const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
 /// A transfer of 10 from the payer's account to the payee's.
 pub fn payment(id: u128, kind: TransferKind) -> Transfer {
@@ -32,7 +32,7 @@ pub fn payment(id: u128, kind: TransferKind) -> Transfer {
 }
 
 /// A version 7 ID.
-fn dated_id(date: Timestamp, nth: u128) -> u128 {
+pub(super) fn dated_id(date: Timestamp, nth: u128) -> u128 {
     u128::from(date.0 / 1_000_000) << 80 | 7 << 76 | 2 << 62 | nth
 }
 
@@ -92,7 +92,7 @@ pub fn sweep() -> Transfer {
     }
 }
 
-fn limit(bank: Option<BankId>, limit: Limit, value: u64) -> Control {
+pub(super) fn limit(bank: Option<BankId>, limit: Limit, value: u64) -> Control {
     Control::SetLimit(SetLimit {
         bank,
         limit,
@@ -119,7 +119,7 @@ impl Script {
         self.control(&[Control::EndLoading]);
     }
 
-    fn load_as(&mut self, client: ClientId, lines: &[Transfer], expected: &[Outcome]) {
+    pub(super) fn load_as(&mut self, client: ClientId, lines: &[Transfer], expected: &[Outcome]) {
         let id = RequestId {
             caller: Caller::Operator,
             client,
@@ -131,7 +131,7 @@ impl Script {
     }
 
     #[track_caller]
-    fn send(&mut self, bank: BankId, transfers: &[Transfer], expected: &[Outcome]) {
+    pub(super) fn send(&mut self, bank: BankId, transfers: &[Transfer], expected: &[Outcome]) {
         self.requests += 1;
         let request = request(bank, self.requests.into(), transfers, []);
         assert_eq!(*self.host.write(request).outcomes, *expected);
@@ -212,7 +212,8 @@ impl Script {
         };
         self.control(&[freeze(true)]);
         let loading = self.host.replica.status().loading;
-        let first = loading.stretches()[0].first;
+        // The first stretch is level 7's.
+        let first = loading.stretches()[1].first;
         let Found::Returnable(Some(returnable)) = self.host.read(Query::Returnable(first)) else {
             panic!("the first loaded payment cannot be returned");
         };
@@ -259,10 +260,10 @@ impl Script {
         self.control(&[settle(Some(BankId(6)), Some(GBP)), settle(None, None)]);
     }
 
-    /// Lifts the restore's fence for the payee alone.
-    pub(super) fn reconcile(&mut self) {
+    /// Has two operators mark a bank, or the operator, as reconciled with the restore.
+    pub(super) fn mark_by_two(&mut self, bank: Option<BankId>) {
         let founding = self.host.replica.status().founding.unwrap();
-        let control = limit(Some(PAYEE), Limit::Reconciled, founding.incarnation);
+        let control = limit(bank, Limit::Reconciled, founding.incarnation);
         self.requests += 2;
         let proposed = self
             .host
