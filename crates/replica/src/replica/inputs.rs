@@ -285,7 +285,8 @@ impl Replica {
             }
             Finished::FreeSpace(_) | Finished::NoteWritten(NoteKind::Time, _) => {
                 support.cluster.on_finished(cx, finished);
-                requests.on_free_bytes(support.cluster.health().free_bytes());
+                let time = support.cluster.clocks().own_wall();
+                requests.on_free_bytes(support.cluster.health().free_bytes(), time);
             }
             Finished::Served(_)
             | Finished::Examined(_)

@@ -4,6 +4,7 @@
 //! be smaller. An outcome cannot depend on a machine, so the primary rejects requests with undated
 //! IDs before they are logged, once it has no room for more. Other payments go on.
 
+use mendlog_base::Timestamp;
 use mendlog_ledger::{IdBudget, Request, Transfer};
 use mendlog_replica_api::context::Context;
 use mendlog_state::StateMachine;
@@ -49,11 +50,12 @@ impl IdRoom {
     }
 
     /// Why a request may not be logged, if it has an undated ID for which this machine has no room.
-    /// That holds for a bank's reserve too.
+    /// That holds for a bank's reserve too. `time` is about the present, if it is known.
     pub(super) fn rejection(
         state_machine: &StateMachine,
         cx: &Context,
         free_bytes: Option<u64>,
+        time: Option<Timestamp>,
         request: &Request,
     ) -> Option<Rejection> {
         let used = state_machine.id_budget()?.used;
@@ -66,7 +68,12 @@ impl IdRoom {
         if used + count <= capacity {
             return None;
         }
-        let is_undated = |it: &Transfer| it.id.date().is_none() && !it.named_by_date;
+        // A date that is too far ahead refuses no repeat in time, so its ID is kept for good too.
+        let latest = time.map(|it| state_machine.stats().window.latest_date(it));
+        let is_undated = |it: &Transfer| {
+            let date = it.id.date().or(it.created_at.filter(|_| it.named_by_date));
+            date.is_none_or(|date| latest.is_some_and(|latest| date > latest))
+        };
         let operations = request.operations();
         let undated = operations.filter(|it| it.as_transfer().is_some_and(is_undated));
         let undated = undated.count() as u64;

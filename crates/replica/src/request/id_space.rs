@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use mendlog_base::{Level, ReplicaId};
+use mendlog_base::{Level, ReplicaId, Timestamp};
 use mendlog_ledger::Request;
 use mendlog_replica_api::context::Context;
 use mendlog_replica_api::message::Division;
@@ -24,6 +24,8 @@ pub(crate) struct IdSpace {
     reservations: WindowReservations,
     /// The free space on the disk, when it was last measured.
     free_bytes: Option<u64>,
+    /// When that was, by this replica's own clock.
+    measured_at: Option<Timestamp>,
 }
 
 impl IdSpace {
@@ -32,8 +34,9 @@ impl IdSpace {
         self.window_capacities[peer.index()] = Some(entries);
     }
 
-    /// Notes the free space on this replica's disk.
-    pub fn on_free_bytes(&mut self, free_bytes: Option<u64>) {
+    /// Notes the free space on this replica's disk, at `time` by its own clock.
+    pub fn on_free_bytes(&mut self, free_bytes: Option<u64>, time: Timestamp) {
+        self.measured_at = Some(time);
         self.free_bytes = free_bytes;
     }
 
@@ -69,7 +72,13 @@ impl IdSpace {
         cx: &Context,
         request: &Request,
     ) -> Option<Rejection> {
-        IdRoom::rejection(state_machine, cx, self.free_bytes, request)
+        IdRoom::rejection(
+            state_machine,
+            cx,
+            self.free_bytes,
+            self.measured_at,
+            request,
+        )
     }
 
     /// How the window's free room is divided. It has no banks unless the window is tight.

@@ -791,7 +791,7 @@ fn the_window_has_its_usual_length_again_once_a_future_date_has_passed() {
 
 /// Sends 150,000 transfers to a replica that has 3 MiB above its reserve, or as many as it takes.
 /// Returns whether it then takes a payment whose ID it need not keep.
-fn pays_after_many_ids_on_a_small_disk(are_dated: bool) -> bool {
+fn pays_after_many_ids_on_a_small_disk(make: fn(&Cluster, Transfer) -> Transfer) -> bool {
     let mut cluster = Cluster::with(Setup {
         id_window: Some(WINDOW),
         ..archived(1, Duration::ZERO)
@@ -799,10 +799,7 @@ fn pays_after_many_ids_on_a_small_disk(are_dated: bool) -> bool {
     let reserve = cluster.world.setup.tuning.reserve_bytes;
     cluster.leave_room([A], reserve + (3 << 20));
     for _ in 0..300 {
-        let mut payment = transfer(3, 4, 1);
-        if are_dated {
-            payment = named_now(&cluster, payment);
-        }
+        let payment = make(&cluster, transfer(3, 4, 1));
         let request = cluster.request_all([Operation::Transfer(payment); 500]);
         if cluster.ask(A, Call::Write(request)).is_err() {
             cluster.run_for(seconds(1));
@@ -819,13 +816,26 @@ fn pays_after_many_ids_on_a_small_disk(are_dated: bool) -> bool {
 
 #[test]
 fn ids_that_are_forgotten_leave_room_on_a_small_disk() {
-    assert!(pays_after_many_ids_on_a_small_disk(true));
+    assert!(pays_after_many_ids_on_a_small_disk(named_now));
 }
 
 #[test]
 fn ids_that_are_kept_for_good_leave_room_for_other_payments() {
     assert!(
-        pays_after_many_ids_on_a_small_disk(false),
+        pays_after_many_ids_on_a_small_disk(|_, it| it),
+        "the disk stays full"
+    );
+}
+
+#[test]
+fn ids_that_are_dated_too_far_ahead_leave_room_for_other_payments() {
+    let far_ahead = |cluster: &Cluster, payment| {
+        let mut payment = named_now(cluster, payment);
+        payment.created_at = payment.created_at.map(|it| it + seconds(86_400));
+        payment
+    };
+    assert!(
+        pays_after_many_ids_on_a_small_disk(far_ahead),
         "the disk stays full"
     );
 }

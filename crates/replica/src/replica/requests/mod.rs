@@ -91,9 +91,9 @@ impl Requests {
         &self.id_space
     }
 
-    /// Notes the free space on this replica's disk.
-    pub fn on_free_bytes(&mut self, free_bytes: Option<u64>) {
-        self.id_space.on_free_bytes(free_bytes);
+    /// Notes the free space on this replica's disk, at `time` by its own clock.
+    pub fn on_free_bytes(&mut self, free_bytes: Option<u64>, time: mendlog_base::Timestamp) {
+        self.id_space.on_free_bytes(free_bytes, time);
     }
 
     /// Whether no call is waiting here.
