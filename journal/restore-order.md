@@ -27,7 +27,8 @@ An exhaustive model of one invoice had no bad history for the planned rule. Endi
 The model leaves out amounts, chains, returns, cycles and dates, so `crates/sim/tests/cluster/recipe/` runs the real replicas with all of those, and with firm holds, sweeps, caps and the two-person rule. Each seed has four disasters:
 a lost tail, a restore to a position, a deposed primary's disk, an undo or a lossless recovery. Senders are late, are interrupted, have fast clocks, hold each other's copies, or stay on the old recipe. The simulator had never carried out an undo before.
 
-RESULTS
+Sixty seeds pass, and reach each of those cases. With every sender marked before the opening, which is a ledger where nothing waits, the same check finds an invoice paid twice within the first few dozen seeds.
+Both are tests. No larger number of seeds has been run. The work found these things:
 
 - **A wrong guess about undoing.** The first build took every abandoned incarnation for an undo. Seed 20 restored to a point before two earlier restores, which abandons one of them, and new payments stopped for no reason.
   An abandoned incarnation now counts only if this log kept something that the other had cut off.
@@ -61,5 +62,6 @@ replacement slips past in the same way, since step 1 otherwise finds the failure
 
 - After an ordinary restore, undated IDs and posts of older holds wait for two marks. A silent bank's holds can expire unposted.
 - After an unproven tail or an undo, each bank stops until it and the operator are marked. So does a bank that joins later, once.
+  A plan that salvages unsealed disks often has such a tail, because a disk records its commit point late. Sealing enough of them avoids it.
 - The opening reads every open hold once, while the ledger is closed.
 - A ledger that has been restored decodes each request once more in the frontend. None of these was timed.

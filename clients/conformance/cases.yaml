@@ -398,13 +398,7 @@ cases:
       - restore: $kept.position
       - {as: bank-2, feed: {}, save: after}
       - apply_controls: [{kind: open, incarnation: $after.incarnation}]
-      - as: bank-1
-        pay_concurrently:
-          - &queued {id: 018f0000-0000-7000-8000-000000000001, debit: 1, credit: 2, amount: 10}
-          - {debit: 1, credit: 2, amount: 2}
-          - &random {id: $id-a, debit: 1, credit: 2, amount: 100}
-        expect: [{error: {matching: precondition|unknown}}, {error: null}, {error: {matching: precondition|unknown}}]
-      - {accounts: [2], expect: [{balance: 2}]}
+      - {as: bank-1, pay: &random {id: $id-a, debit: 1, credit: 2, amount: 100}, expect: {error: precondition}, eventually: true}
       # A bank marks itself, and its undated IDs then wait only for the operator's mark.
       - {as: bank-1, apply_controls: [{kind: set_limit, bank: 2, limit: reconciled, value: $after.incarnation}], expect: {error: denied}}
       - as: bank-1
@@ -412,7 +406,13 @@ cases:
         expect: [{outcome: accepted}]
       - {as: bank-1, pay: *random, expect: {error: precondition, message: {matching: until the operator has}}, eventually: true}
       - apply_controls: [{kind: set_limit, bank: null, limit: reconciled, value: $after.incarnation}]
-      - {as: bank-1, pay: *random}
+      - as: bank-1
+        pay_concurrently:
+          - &queued {id: 018f0000-0000-7000-8000-000000000001, debit: 1, credit: 2, amount: 10}
+          - {debit: 1, credit: 2, amount: 2}
+          - *random
+        expect: [{error: {matching: precondition|unknown}}, {error: null}, {error: null}]
+      - {accounts: [2], expect: [{balance: 102}]}
       - {as: bank-1, pay: *queued, expect: {error: precondition}, eventually: true}
       - {as: bank-1, in_incarnation: $after.incarnation}
       - {as: bank-1, pay: *queued}
@@ -968,6 +968,9 @@ cases:
       - {as: bank-2, consistency_proof: $late.text, expect: {error: precondition}}
       - {as: bank-2, feed: {after: $kept.position}, save: after}
       - apply_controls: [{kind: open, incarnation: $after.incarnation}]
+      - apply_controls:
+          - {kind: set_limit, bank: null, limit: reconciled, value: $after.incarnation}
+          - {kind: set_limit, bank: 1, limit: reconciled, value: $after.incarnation}
       - submit: {repeat: 40, item: {debit: 1, credit: 2, amount: 3}}
       - {as: bank-2, consistency_proof: $early.text, save: proof}
       - verify: {keys: $keys, trusted: $early.text, proof: $proof}

@@ -1,5 +1,6 @@
 """Installs the Go client from a git URL as its README says, and runs its example on six replicas, before and after a restore."""
 
+import json
 import os
 import re
 import shutil
@@ -36,6 +37,7 @@ def run_example(example, cluster, *cursor):
 def operate(cluster, line):
     ran = cluster.command("operator", *line.split(), "--deadline=60s")
     assert ran.returncode == 0, ran.stderr
+    return ran.stdout
 
 
 class InstallTest(unittest.TestCase):
@@ -55,7 +57,8 @@ class InstallTest(unittest.TestCase):
                 with Cluster(tls=True, restore=flags, machines_of=old) as new:
                     new.primary()
                     new.await_caught_up()
-                    operate(new, "open")
+                    incarnation = json.loads(operate(new, "open --json"))["incarnation"]
+                    operate(new, f"limits set --reconciled {incarnation} --marked-since 0")
                     self.assertRegex(
                         run_example(example, new, second[2], "0"),
                         rf"\Apaid at (\d+)\nundo what follows {first[1]}\npayment of 2500 at \1\ncursor \d+ [1-9]\d*\n\Z",

@@ -227,7 +227,9 @@ func TestARealCluster(t *testing.T) {
 	c.run(append(restore, "--confirm", plan.Token, "--gone", "0,1,2,3,4,5")...)
 	must(t, os.WriteFile(filepath.Join(home, "second", "replicas"), []byte("6\n"), 0o600))
 	c = startCluster(t, filepath.Join(home, "second"), 11000)
-	c.run("open")
+	var opened struct{ Incarnation json.Number }
+	must(t, json.NewDecoder(strings.NewReader(c.run("open", "--json"))).Decode(&opened))
+	c.run("limits", "set", "--reconciled", opened.Incarnation.String(), "--marked-since", "0")
 	for amount := 3; amount < 8; amount++ {
 		c.pay(amount)
 	}

@@ -250,8 +250,9 @@ const (
 	// From level 6, and either 0 or 1. With 1, a sender's undated IDs do not get OUTCOME_ID_UNVERIFIABLE for what a lower
 	// level forgot. One that was paid then is paid again, unless it has its first `created_at`. Built in: 0.
 	Limit_LIMIT_UNVERIFIABLE_IDS Limit = 132
-	// From level 6, the incarnation with which a bank has reconciled its records, and dropped its queued retries. Its
-	// undated IDs then need no `incarnation` in their requests. The default is the operator's own, and no bank inherits it.
+	// From level 6, the incarnation in which a sender has cancelled its failed transfers: its mark. Its undated IDs
+	// then need no `incarnation` in their requests. The default is the operator's own, and no bank inherits it. From level 7
+	// a bank may set its own, with or without `bank`. That gets OUTCOME_NOT_PERMITTED if a restore has followed the incarnation.
 	Limit_LIMIT_RECONCILED Limit = 140
 	// From level 6, how many closed cycles may be unsettled, at most 100. It cannot be set for one bank. While it is above 0,
 	// a CloseCycle leaves a Debt for each net debit, which counts against its bank's cap until a SettleCycle. A cycle is
@@ -3834,6 +3835,10 @@ type CreateTransfersRequest struct {
 	// It is not needed if the date in a version 7 ID, or `created_at` with `named_by_date`, is after the ledger was
 	// opened and not ahead of its clock. For other IDs, see LIMIT_RECONCILED. Nor is it needed to repeat
 	// a transfer of your own that the restore kept, with its first `created_at`. It is not part of the request's contents.
+	//
+	// If the ledger was opened at level 7, such a transfer, or a post of a hold from before the restore, also fails in that
+	// way until the operator and the debited bank are marked. After an undo or an unproven tail, new transfers do too. A void
+	// never waits, and nor does a chain that begins with a void of no hold. See "After a restore" in docs/clients.md.
 	Incarnation *uint64 `protobuf:"varint,5,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
 	// `client_id` as 16 bytes. See Transfer's `binary_id`.
 	BinaryClientId []byte `protobuf:"bytes,15,opt,name=binary_client_id,json=binaryClientId,proto3" json:"binary_client_id,omitempty"`

@@ -75,7 +75,7 @@ const (
 //
 // Messages are for people, and may change. Some errors of unary calls also have the trailer `mendlog-reason`:
 //
-//	fenced              A restore's fence has stopped the write.
+//	fenced              A restore's fence has stopped the write, or it must wait for a mark.
 //	level               The ledger's level is too low for the call, or cannot be raised yet.
 //	no_quorum_left      A denial would leave too few replicas to undo it.
 //	comparing_stores    An Open must wait while the stores are compared with the log.
@@ -90,7 +90,8 @@ type LedgerServiceClient interface {
 	// A streaming form of CreateTransfers, for senders of many small requests. Answers may come in
 	// any order. An error ends the stream: send the unanswered requests again.
 	StreamTransfers(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CreateTransfersRequest, WriteResponse], error)
-	// Applies controls. A bank may send only SetReceiving, for itself. Each control is accepted or refused by
+	// Applies controls. A bank may send only SetReceiving and a SetLimit of LIMIT_RECONCILED, for itself.
+	// Each control is accepted or refused by
 	// itself, and those of one request that are accepted take effect together.
 	ApplyControls(ctx context.Context, in *ApplyControlsRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Logs a change, and runs none of it until another operator approves it. See RequireApproval. Both calls
@@ -428,7 +429,7 @@ func (c *ledgerServiceClient) GetConsistency(ctx context.Context, in *GetConsist
 //
 // Messages are for people, and may change. Some errors of unary calls also have the trailer `mendlog-reason`:
 //
-//	fenced              A restore's fence has stopped the write.
+//	fenced              A restore's fence has stopped the write, or it must wait for a mark.
 //	level               The ledger's level is too low for the call, or cannot be raised yet.
 //	no_quorum_left      A denial would leave too few replicas to undo it.
 //	comparing_stores    An Open must wait while the stores are compared with the log.
@@ -443,7 +444,8 @@ type LedgerServiceServer interface {
 	// A streaming form of CreateTransfers, for senders of many small requests. Answers may come in
 	// any order. An error ends the stream: send the unanswered requests again.
 	StreamTransfers(grpc.BidiStreamingServer[CreateTransfersRequest, WriteResponse]) error
-	// Applies controls. A bank may send only SetReceiving, for itself. Each control is accepted or refused by
+	// Applies controls. A bank may send only SetReceiving and a SetLimit of LIMIT_RECONCILED, for itself.
+	// Each control is accepted or refused by
 	// itself, and those of one request that are accepted take effect together.
 	ApplyControls(context.Context, *ApplyControlsRequest) (*WriteResponse, error)
 	// Logs a change, and runs none of it until another operator approves it. See RequireApproval. Both calls

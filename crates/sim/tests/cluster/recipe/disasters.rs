@@ -4,7 +4,7 @@ use mendlog_base::Position;
 use mendlog_ledger::{Caller, Control, Operation, Outcome};
 use mendlog_offline::restore::{Settings, Target};
 use mendlog_replica::Call;
-use mendlog_sim::{Image, Messages, seconds};
+use mendlog_sim::{Image, Messages, mark, seconds};
 use mendlog_state::{Found, Query};
 
 use super::books::Record;
@@ -100,6 +100,15 @@ impl Scheme {
         self.cluster.start(all);
         self.read_new_incarnation();
         self.repeat_lost_closes();
+        if self.marks_everyone {
+            for sender in BANKS
+                .map(Caller::Bank)
+                .into_iter()
+                .chain([Caller::Operator])
+            {
+                self.control(mark(sender, self.incarnation()));
+            }
+        }
         self.cluster.open(&plan);
         self.read_restores();
     }

@@ -23,6 +23,18 @@ fn run(seed: u64) -> BTreeSet<&'static str> {
     scheme.reached
 }
 
+/// Marks that come before the cancellations let everything through, as a ledger with no waits would.
+#[test]
+#[should_panic(expected = "is paid twice")]
+fn the_recipe_alone_pays_an_invoice_twice_if_nothing_waits() {
+    for seed in 0..60 {
+        let mut scheme = Scheme::new(seed);
+        scheme.marks_everyone = true;
+        println!("seed {seed}");
+        (0..4).for_each(|_| scheme.live_until_a_disaster());
+    }
+}
+
 /// Runs these seeds, or those that `RECIPE_SEEDS` gives as `FIRST..END`.
 fn run_all(mut seeds: std::ops::Range<u64>) -> BTreeSet<&'static str> {
     if let Ok(text) = std::env::var("RECIPE_SEEDS") {

@@ -58,6 +58,8 @@ pub struct Scheme {
     pub closed_cycles: u64,
     /// Whether any plan so far has kept an unproven tail, or undone another.
     pub may_be_in_doubt: bool,
+    /// Whether the operator marks every sender before it opens the ledger, against the manual.
+    pub marks_everyone: bool,
     pub reached: BTreeSet<&'static str>,
     needs_two_people: bool,
     requests: u64,
@@ -93,6 +95,7 @@ impl Scheme {
             set_up_at: Position(0),
             closed_cycles: 0,
             may_be_in_doubt: false,
+            marks_everyone: false,
             reached: BTreeSet::new(),
             needs_two_people: false,
             requests: 0,
