@@ -29,3 +29,5 @@
 **Test.** `banks_that_follow_the_recipe_pay_each_invoice_once_through_any_restores` checks each finished sender's records against the log
 
 **Cost.** None.
+
+**What is left.** A bank that stays on 0.6.0's recipe still asks about the wrong incarnation, here and in [U23](U23.md). It sends nothing again, so nothing waits, and it still misses the lost payment.

@@ -141,6 +141,12 @@ func (c *cluster) run(args ...string) string {
 	return output
 }
 
+// decodeAnswer decodes a command's JSON, which may follow its reports of progress.
+func decodeAnswer(output string, into any) error {
+	_, rest, _ := strings.Cut(output, "{")
+	return json.NewDecoder(strings.NewReader("{" + rest)).Decode(into)
+}
+
 // keys waits until every replica has made its key, and returns the list.
 func (c *cluster) keys() string {
 	for giveUp := time.Now().Add(time.Minute); time.Now().Before(giveUp); time.Sleep(50 * time.Millisecond) {
@@ -223,12 +229,12 @@ func TestARealCluster(t *testing.T) {
 		}
 	}
 	var plan struct{ Token string }
-	must(t, json.NewDecoder(strings.NewReader(c.run(restore...))).Decode(&plan))
+	must(t, decodeAnswer(c.run(restore...), &plan))
 	c.run(append(restore, "--confirm", plan.Token, "--gone", "0,1,2,3,4,5")...)
 	must(t, os.WriteFile(filepath.Join(home, "second", "replicas"), []byte("6\n"), 0o600))
 	c = startCluster(t, filepath.Join(home, "second"), 11000)
 	var opened struct{ Incarnation json.Number }
-	must(t, json.NewDecoder(strings.NewReader(c.run("open", "--json"))).Decode(&opened))
+	must(t, decodeAnswer(c.run("open", "--json"), &opened))
 	c.run("limits", "set", "--reconciled", opened.Incarnation.String(), "--marked-since", "0")
 	for amount := 3; amount < 8; amount++ {
 		c.pay(amount)
