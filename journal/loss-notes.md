@@ -26,7 +26,7 @@ None of the others was built, so there are no numbers for them.
 
 ## What it costs, and what is left
 
-- A block that is lost between the consent and that pass is covered too. A store that is down prolongs that time.
+- A block that is lost between the consent and that pass is covered too. A store that is down prolongs that time. That was [fixed later](bugs/K205.md).
 - An object that is damaged but listed, in an epoch that was not shown, stops writes again when it is found. So does a restart of every replica during the pass.
 - Whoever can write to a store can forge a note, for epochs that the operator has already named.
 - Where an epoch's index is lost too, the log is followed by parent hashes, which end at the newest gap. A second loss between two accepted gaps is then not seen.

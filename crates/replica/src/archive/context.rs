@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use mendlog_archive::Reader;
-use mendlog_base::{Head, Level, ReplicaId, Timestamp};
+use mendlog_base::{Head, ReplicaId, Timestamp};
 use mendlog_cluster::gossip::Peers;
 use mendlog_ledger::StoreSet;
 use mendlog_replication::log::Log;
@@ -30,6 +30,8 @@ pub(crate) struct ReplicaContext<'a> {
     pub has_whole_log: bool,
     /// Whether this incarnation was made by a recovery that may have given up entries.
     pub follows_lossy_recovery: bool,
+    /// The archived epoch, if any, with an entry that is not pruned, and of which no copy can be found.
+    pub epoch_of_local_loss: Option<u32>,
     /// How far the log has been applied, if the state machine is loaded.
     pub applied: Option<Head>,
     /// The log that the present view started from, until the view is cleared to serve.
@@ -54,14 +56,6 @@ impl<'a> ReplicaContext<'a> {
 
     pub(super) fn marks(&self) -> ArchiveMarks {
         marks(self.checkpoints)
-    }
-
-    /// The level of the applied log, or else of the newest checkpoint.
-    pub(super) fn level(&self) -> Level {
-        let applied = self.checkpoints.state_machine().map(|it| it.stats().level);
-        applied
-            .or(self.checkpoints.manifest().map(|it| it.level))
-            .unwrap_or(Level::NEWEST)
     }
 
     /// The stores that the applied log records, or else the newest checkpoint.

@@ -87,7 +87,7 @@ use anchors::{Anchors, StoreFacts};
 use base_finder::BaseFinder;
 pub(crate) use comparison::Subject;
 use connected::Connected;
-use consent::{ConsentWatch, Excuses};
+use consent::ConsentWatch;
 pub(crate) use context::ReplicaContext;
 use context::{Sources, marks};
 use pacer::Pacer;
@@ -483,7 +483,7 @@ impl Archiver {
         if let Some(epochs) = self.consent.poll(replica) {
             let shown = self.loss(replica.checkpoints).map(|it| it.epoch);
             for target in self.connected.iter_mut().flat_map(|it| &mut it.targets) {
-                target.passes.accept_losses(epochs, shown);
+                target.passes.accept_losses(cx, epochs, shown);
             }
         }
         let attention = |nth| self.targets().get(nth).map(Target::attention);
@@ -578,11 +578,11 @@ impl Archiver {
         let is_new = self.lost_block.is_none();
         self.lost_block = found.or(self.lost_block);
         let mut loss = self.loss(replica.checkpoints);
-        let is_accepted = |epoch| {
-            let mut targets = self.targets().iter();
-            targets.all(|it| it.passes.excuses(replica, epoch) == Excuses::All)
+        let is_accepted = |loss: &mut ArchiveLoss| {
+            let mut passes = self.targets().iter().map(|it| &it.passes);
+            passes.any(|it| it.excuses(replica, loss.epoch).covers(loss.block.index()))
         };
-        if loss.take_if(|it| is_accepted(it.epoch)).is_some() {
+        if loss.take_if(is_accepted).is_some() {
             self.lost_block = None;
         }
         if let Some(loss) = loss.filter(|_| is_new) {
@@ -590,6 +590,14 @@ impl Archiver {
         }
         if let Some(connected) = &mut self.connected {
             connected.lost = loss.map(|loss| (loss.epoch, loss.block));
+            let of_entries = |it: &(u32, Address)| matches!(it.1, Address::Log(_));
+            let missing = connected.missing().filter(of_entries).map(|it| it.0);
+            let lacking = (loss.map(|it| it.epoch))
+                .or(replica.epoch_of_local_loss)
+                .or(missing);
+            for target in &mut connected.targets {
+                target.passes.search_for_losses(replica, lacking);
+            }
         }
     }
 

@@ -264,6 +264,12 @@ impl Pass {
         self.failed.push_front(task);
     }
 
+    /// Forgets the block that the pass is stuck on, and tries that step again at once.
+    pub fn retry(&mut self, now: Instant) {
+        self.obstacle = None;
+        self.retry_at = now;
+    }
+
     /// Skips the step that the pass is stuck on. Returns false if that step is running, and so
     /// cannot be skipped. If the step lacks only a table, the log that it would have checked is
     /// still checked. Otherwise the pass would vouch for entries that the bucket may not have.

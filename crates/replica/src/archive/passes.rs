@@ -1,14 +1,15 @@
 //! Decides which passes this replica makes over one bucket: to upload an epoch, to
 //! read an epoch back, to scrub, to recheck an epoch before deleting it, to mend one that the bucket
-//! has lost, to prove one whole before another store is dropped, and to name its accepted losses.
+//! has lost, to prove one whole before another store is dropped, and to find and name its losses.
 //!
 //! Each base checkpoint is uploaded by one replica and read back by two. A replica starts a pass
 //! when its turn comes, unless enough other replicas gossip that they are already making that pass.
 //! So a replica that dies or stalls is replaced without any explicit handover.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use mendlog_base::{Instant, Level, ReplicaSet};
+use mendlog_base::{Instant, ReplicaSet};
 use mendlog_replica_api::config::{
     ARCHIVE_SCRUB_RATE, BUCKET_PROBE_PERIOD, MAX_DEFERRED_STEPS, MAX_PASS_STEPS,
     STRAINED_UPLOAD_STEPS, UPLOAD_ALL_EPOCHS_WITHIN,
@@ -17,7 +18,7 @@ use mendlog_replica_api::context::Context;
 use mendlog_state::Epoch;
 use mendlog_store::{Address, BlockRef, Damage, Flaw};
 
-use super::consent::Excuses;
+use super::consent::{Excuses, LogBlocks, lost_blocks};
 use super::epoch_markers::EpochMarkers;
 use super::pass::{Obstacle, Pass};
 use super::task::{EpochContents, Failure, Goal, Progress, Task, Work, list_log};
@@ -25,7 +26,7 @@ use super::turns::{BucketPeers, LOG_TURN};
 use super::{Pacer, ReplicaContext, draw};
 use crate::Event;
 
-const GOALS: [Goal; 7] = [
+const GOALS: [Goal; 8] = [
     Goal::Upload,
     Goal::ReadBack,
     Goal::Scrub,
@@ -33,6 +34,7 @@ const GOALS: [Goal; 7] = [
     Goal::Mend,
     Goal::Prove,
     Goal::NameLosses,
+    Goal::FindLosses,
 ];
 
 /// This replica's passes over one bucket.
@@ -63,10 +65,45 @@ pub(super) struct Passes {
     deferred: Deferred,
     /// The revision of the set of stores for which the proof's pass was begun.
     proof_revision: u32,
-    /// How many epochs, from the first, have yet to have their accepted losses named.
-    unnamed_epochs: u32,
+    /// The log blocks that steps have found in no bucket, since a loss was first met.
+    found_missing: LogBlocks,
+    /// The search for all such blocks, from when a loss is met until it is mended or accepted.
+    search: Option<Sweep>,
+    /// The blocks that had been found missing at the last consent, until they have been named.
+    consented: Arc<LogBlocks>,
+    /// The epochs that have yet to have their accepted losses named.
+    unnamed: Sweep,
+}
+
+/// A series of passes that look for missing log blocks, newest epoch first.
+#[derive(Default)]
+struct Sweep {
+    /// How many epochs, from the first, are left.
+    epochs: u32,
     /// Those of them that are downloaded even if their listings are complete.
     known_to_lack: Vec<u32>,
+}
+
+impl Sweep {
+    /// Goes on to the next epoch if the pass in `slot` has ended. `numbered` counts all passes.
+    fn plan(&mut self, cx: &Context, replica: ReplicaContext, slot: &mut Slot, numbered: &mut u64) {
+        if let Some((epochs, _)) = slot.ended.take() {
+            self.epochs = epochs - 1;
+            self.known_to_lack.retain(|&it| it < epochs - 1);
+        }
+        if slot.pass.is_none()
+            && let Some(number) = self.epochs.checked_sub(1)
+            && let Some(&epoch) = replica.epochs().get(number as usize)
+        {
+            let first = match self.known_to_lack.contains(&number) {
+                true => Work::ListEpoch(epoch),
+                false => Work::ListObjects { epoch, twin: None },
+            };
+            *numbered += 1;
+            let steps = [first, Work::Identify];
+            slot.pass = Some(Pass::over_history(*numbered, cx.now, epoch, steps));
+        }
+    }
 }
 
 /// The steps that need a block whose every other copy is unreadable or out of reach. They are set
@@ -143,8 +180,10 @@ impl Passes {
             lost_tables: Vec::new(),
             deferred: Deferred::default(),
             proof_revision: 0,
-            unnamed_epochs: 0,
-            known_to_lack: Vec::new(),
+            found_missing: LogBlocks::default(),
+            search: None,
+            consented: Arc::default(),
+            unnamed: Sweep::default(),
         }
     }
 
@@ -246,45 +285,73 @@ impl Passes {
         self.cover(cx, Goal::Prove, contents)
     }
 
-    /// Begins to name what the first `epochs` epochs lack. `shown` is the epoch that the status gave.
-    pub fn accept_losses(&mut self, epochs: u32, shown: Option<u32>) {
-        let slot = &mut self.slots[Goal::NameLosses as usize];
+    /// Searches every archived epoch for losses, once, while the replica knows of an epoch that is
+    /// `lacking` entries. Otherwise it forgets what has been found, which may have been put back.
+    pub fn search_for_losses(&mut self, replica: ReplicaContext, lacking: Option<u32>) {
+        let Some(lacking) = lacking else {
+            self.found_missing = LogBlocks::default();
+            self.search = None;
+            return self.abandon(Goal::FindLosses);
+        };
+        self.search.get_or_insert_with(|| Sweep {
+            epochs: replica.marks().archived_epochs.max(lacking + 1),
+            known_to_lack: vec![lacking],
+        });
+    }
+
+    /// Records the log blocks that a step has found in no bucket.
+    pub fn note_missing(&mut self, failure: &Failure, missing: &[BlockRef]) {
+        for (index, _) in lost_blocks(failure, missing) {
+            self.found_missing.insert(index);
+        }
+    }
+
+    /// Begins to name the blocks of the first `epochs` epochs that have been found missing so far. `shown`
+    /// is the epoch that the status gave.
+    pub fn accept_losses(&mut self, cx: &Context, epochs: u32, shown: Option<u32>) {
+        self.abandon(Goal::NameLosses);
+        Arc::make_mut(&mut self.consented).extend(&self.found_missing);
+        // A step that failed before the consent would otherwise report the same loss again.
+        for pass in self.slots.iter_mut().flat_map(|it| &mut it.pass) {
+            if pass.obstacle().is_some_and(|it| it.epoch.number < epochs) {
+                pass.retry(cx.now);
+            }
+        }
+        self.unnamed.epochs = self.unnamed.epochs.max(epochs);
+        let known = [epochs.checked_sub(1), shown, self.missing.map(|it| it.0)];
+        self.unnamed
+            .known_to_lack
+            .extend(known.into_iter().flatten());
+    }
+
+    fn abandon(&mut self, goal: Goal) {
+        let slot = &mut self.slots[goal as usize];
         slot.pass = None;
         slot.ended = None;
-        self.unnamed_epochs = self.unnamed_epochs.max(epochs);
-        let known = [epochs.checked_sub(1), shown, self.missing.map(|it| it.0)];
-        self.known_to_lack.extend(known.into_iter().flatten());
     }
 
     /// How far the operator's consent reaches in an epoch.
     pub fn excuses(&self, replica: ReplicaContext, epoch: u32) -> Excuses {
         if epoch >= replica.marks().loss_accepted_epochs {
             Excuses::Nothing
-        } else if epoch < self.unnamed_epochs || replica.level() < Level::V5 {
-            Excuses::All
+        } else if epoch < self.unnamed.epochs {
+            Excuses::Consented(self.consented.clone())
         } else {
             Excuses::Noted
         }
     }
 
-    /// Goes on to the next epoch whose accepted losses are to be named, newest first.
-    fn plan_naming(&mut self, cx: &Context, replica: ReplicaContext) {
-        let slot = &mut self.slots[Goal::NameLosses as usize];
-        if let Some((epochs, _)) = slot.ended.take() {
-            self.unnamed_epochs = epochs - 1;
-            self.known_to_lack.retain(|&it| it < epochs - 1);
+    /// Goes on with the search for losses, and with naming those that have been accepted.
+    fn plan_sweeps(&mut self, cx: &Context, replica: ReplicaContext) {
+        if let Some(search) = &mut self.search {
+            let slot = &mut self.slots[Goal::FindLosses as usize];
+            search.plan(cx, replica, slot, &mut self.numbered);
         }
-        if slot.pass.is_none()
-            && let Some(number) = self.unnamed_epochs.checked_sub(1)
-            && let Some(&epoch) = replica.epochs().get(number as usize)
-        {
-            let first = match self.known_to_lack.contains(&number) {
-                true => Work::ListEpoch(epoch),
-                false => Work::ListObjects { epoch, twin: None },
-            };
-            self.numbered += 1;
-            let steps = [first, Work::Identify];
-            slot.pass = Some(Pass::over_history(self.numbered, cx.now, epoch, steps));
+        let slot = &mut self.slots[Goal::NameLosses as usize];
+        let was_naming = self.unnamed.epochs > 0;
+        self.unnamed.plan(cx, replica, slot, &mut self.numbered);
+        if was_naming && self.unnamed.epochs == 0 {
+            self.consented = Arc::default();
         }
     }
 
@@ -345,7 +412,7 @@ impl Passes {
         let obstacles = passes.filter_map(Pass::obstacle);
         obstacles
             .filter(|it| is_lost(cx, replica, it))
-            .filter(|it| !it.is_given_up && self.excuses(replica, it.epoch.number) != Excuses::All)
+            .filter(|it| !it.is_given_up)
             .filter_map(|it| it.log_block)
             .min()
     }
@@ -353,7 +420,7 @@ impl Passes {
     /// Ends the passes that are finished or no longer needed, and begins those whose turn has come.
     pub fn plan(&mut self, cx: &mut Context, replica: ReplicaContext, bucket_state: BucketState) {
         self.retire(cx, replica, bucket_state.epoch_markers);
-        self.plan_naming(cx, replica);
+        self.plan_sweeps(cx, replica);
         // Start no pass if the list of epoch markers may be out of date, or if this replica lacks
         // some history, as it does during a state transfer. It would have to read the missing
         // blocks from the archive, and so would only compare the archive with itself.
@@ -381,8 +448,9 @@ impl Passes {
             match self.excuses(replica, it.epoch.number) {
                 Excuses::Nothing => false,
                 // A drop asks for a consent of its own when its proof has given anything up.
-                Excuses::Noted => it.is_given_up || it.log_block.is_none() || goal == Goal::Prove,
-                Excuses::All => true,
+                Excuses::Noted | Excuses::Consented(_) => {
+                    it.is_given_up || it.log_block.is_none() || goal == Goal::Prove
+                }
             }
         })
     }
@@ -404,9 +472,13 @@ impl Passes {
                 Goal::Upload => (epoch_markers.uploaded(), replica.epochs().len() as u32),
                 Goal::ReadBack => (epoch_markers.verified(), epoch_markers.uploaded()),
                 Goal::Scrub if pass.is_for_log_tail => (epoch_markers.verified(), 0),
-                Goal::Scrub | Goal::Recheck | Goal::Mend | Goal::Prove | Goal::NameLosses => (0, 0),
+                Goal::Scrub | Goal::Recheck | Goal::Mend | Goal::Prove => (0, 0),
+                Goal::NameLosses | Goal::FindLosses => (0, 0),
             };
-            if let Some(obstacle) = pass.obstacle().filter(|it| !is_local(replica, it)) {
+            if goal == Goal::FindLosses && pass.obstacle().is_some() {
+                // The search vouches for nothing, and its step has noted what it lacks.
+                pass.skip(cx.now);
+            } else if let Some(obstacle) = pass.obstacle().filter(|it| !is_local(replica, it)) {
                 if is_accepted || obstacle.log_block.is_none() && is_lost(cx, replica, &obstacle) {
                     if pass.skip(cx.now) {
                         let block = obstacle.damage.block;

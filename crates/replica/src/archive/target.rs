@@ -601,13 +601,14 @@ impl Target {
                 Goal::Mend => "mend epoch",
                 Goal::Prove => "prove epoch",
                 Goal::NameLosses => "name losses",
+                Goal::FindLosses => "find losses",
             };
             let yields = step.goal == Goal::Upload && replica.is_disk_strained;
             self.spawn_yielding(cx, name, yields, move |_, _| {
                 let mut progress = Progress::default();
                 let result = step.task.run(step.goal, &tools, &mut progress);
                 let result =
-                    result.map_err(|it| consent::judge(&tools, excuses, it, &progress.missing));
+                    result.map_err(|it| consent::judge(&tools, &excuses, it, &progress.missing));
                 Outcome::Stepped(Box::new((step, progress, result)))
             });
         }

@@ -39,6 +39,8 @@ pub(super) enum Goal {
     Prove,
     /// Find what an epoch lacks, because the operator has just accepted losses in it.
     NameLosses,
+    /// Find what an epoch lacks, so that one consent can cover every loss.
+    FindLosses,
 }
 
 /// One step of a pass.

@@ -307,6 +307,7 @@ impl Upkeep {
             is_up_to_date: false,
             follows_lossy_recovery: crate::Founding::follows_loss(hard_state.view),
             has_whole_log: node.is_caught_up() && hard_state.log_view == hard_state.view,
+            epoch_of_local_loss: self.epoch_of_local_loss(apply).map(|it| it.number),
             applied: apply.applied(),
             uncleared_start: serving.start_to_check,
             can_judge_start: serving.can_judge_start,

@@ -100,6 +100,7 @@ fn the_last_store_stays_once_an_epoch_is_archived_though_no_voter_has_pruned() {
 fn only_a_loss_that_is_accepted_during_a_drop_excuses_its_proof() {
     let (mut cluster, _) = pruned(2);
     lose_a_store_and_part_of_the_other(&mut cluster);
+    until(&mut cluster, |it| it.archive_status(A).loss.is_some());
     cluster.commit_all(ACCEPT);
 
     assert_the_drop_needs_a_consent(cluster);

@@ -147,6 +147,9 @@ impl Target {
         } else {
             None
         };
+        if let Err(failure) = &result {
+            self.passes.note_missing(failure, &progress.missing);
+        }
         let is_current = self
             .passes
             .on_step(cx, step, result.as_ref().map(|()| &mut progress));

@@ -4,9 +4,8 @@ use mendlog_base::Level;
 
 use super::*;
 
-/// A cluster that has pruned two payments, which are in different parts of the log. The first is lost,
-/// and the operator has accepted losses in the epochs of both. Returns the second.
-fn after_an_accepted_loss(level: Level) -> (Cluster, Paid) {
+/// A cluster that has pruned two payments, which are in different parts of the log.
+fn with_two_pruned_payments(level: Level) -> (Cluster, [Paid; 2]) {
     let mut cluster = Cluster::formatted(Setup {
         buckets: 2,
         keep: Duration::ZERO,
@@ -20,6 +19,13 @@ fn after_an_accepted_loss(level: Level) -> (Cluster, Paid) {
         cluster.commit_blocks(8).assert_archived();
     }
     cluster.run_for(seconds(1));
+    (cluster, [first, second])
+}
+
+/// Such a cluster, in which the first payment is lost, and the operator has accepted losses in the
+/// epochs of both. Returns the second.
+fn after_an_accepted_loss(level: Level) -> (Cluster, Paid) {
+    let (mut cluster, [first, second]) = with_two_pruned_payments(level);
     assert_losing_halts(&mut cluster, first);
     accept(&mut cluster);
     (cluster, second)
@@ -58,6 +64,33 @@ fn a_second_loss_in_the_same_epochs_needs_a_consent_of_its_own() {
     assert_losing_halts(&mut cluster, second);
 
     accept(&mut cluster);
+    assert_eq!(after_a_scrub(cluster.reboot(ALL).assert_serves()), Ok(()));
+}
+
+/// Bug K205.
+#[test]
+fn a_block_that_is_lost_just_after_a_consent_is_not_covered_by_it() {
+    let (mut cluster, [first, second]) = with_two_pruned_payments(Level::NEWEST);
+    assert_losing_halts(&mut cluster, first);
+    set_outage(&mut cluster, Some(OutageCause::Unreachable));
+    cluster.commit_all([Operation::Control(Control::AcceptArchiveLoss { epochs: 4 })]);
+
+    lose(cluster.run_for(seconds(1)), second);
+    set_outage(&mut cluster, None).run_for(seconds(30));
+
+    assert_eq!(after_a_scrub(&mut cluster), Err(Rejection::DataLoss));
+    accept(&mut cluster);
+    assert_eq!(after_a_scrub(cluster.reboot(ALL).assert_serves()), Ok(()));
+}
+
+#[test]
+fn one_consent_covers_an_earlier_loss_that_no_read_has_met() {
+    let (mut cluster, [first, second]) = with_two_pruned_payments(Level::NEWEST);
+    lose(&cluster, second);
+    assert_losing_halts(&mut cluster, first);
+
+    accept(&mut cluster);
+
     assert_eq!(after_a_scrub(cluster.reboot(ALL).assert_serves()), Ok(()));
 }
 
