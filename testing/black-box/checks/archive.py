@@ -47,6 +47,9 @@ check(
     ),
     av(A)[1],
 )
+# With two anchors, an emptied one gets its records back only at the operator's word.
+c.cli("anchor", "drop", "file://" + A)
+assert until(lambda: glob.glob(A + "/mendlog-anchor/*"), 60)
 # an entry damaged on all six
 time.sleep(3)
 P = int(acked[-1][1]["firstPosition"]) - 3000
