@@ -8,7 +8,9 @@ import unittest
 from unittest import mock
 
 import mendlog
-from cluster import Cluster
+from cluster import HOST, Cluster
+
+ANY_ARCHIVE = {**os.environ, "MENDLOG_ALLOW_NO_ARCHIVE": "true"}
 
 
 def openssl(line: str) -> None:
@@ -27,6 +29,22 @@ class CorporateTls(unittest.TestCase):
                 self.assertEqual(client.accounts([1]), [])
             with self.assertRaisesRegex(mendlog.Invalid, "Ed25519"):
                 mendlog.Client(cluster.addresses, tls=mendlog.Tls(tls.ca, home / "root.pem", home / "root.key"))
+
+    def test_a_replicas_ed25519_key_is_named_as_the_cause(self) -> None:
+        with Cluster(tls=True, replicas=1) as cluster:
+            tls, own = cluster.tls("bank-1"), cluster.tls("replica-0")
+            cluster.processes[0].terminate()
+            cluster.processes[0].wait()
+            names = f"subjectAltName=IP:{HOST},URI:urn:mendlog:test:replica-0"
+            subject = f"-subj /CN=replica-0 -addext {names} -addext basicConstraints=CA:FALSE"
+            issuer = f"-CA {tls.ca} -CAkey {cluster.home}/certs/ca.key"
+            openssl(f"req -newkey ed25519 -nodes {subject} {issuer} -keyout {own.key} -out {own.cert}")
+            command = cluster.processes[0].args
+            cluster.processes[0] = subprocess.Popen(command, stderr=subprocess.DEVNULL, env=ANY_ARCHIVE)
+
+            client = mendlog.Client(cluster.addresses, tls=tls)
+            with client, self.assertRaisesRegex(mendlog.Denied, "Ed25519"):
+                client.accounts([1])
 
     def test_with_a_proxy_the_replica_is_never_dialed_directly(self) -> None:
         with (

@@ -8,7 +8,6 @@ from signal import SIGKILL
 from uuid import UUID
 
 from cluster import Cluster
-from known_bug import known_bug
 
 import mendlog
 from mendlog import Account, Client
@@ -120,8 +119,7 @@ class DatesTest(unittest.TestCase):
                 self.assertRaises(mendlog.Invalid, client.read_log, until=time)
                 self.assertRaises(mendlog.Invalid, client.position_at, time)
 
-    @known_bug("Invalid not raised")
-    def test_known_bug_s652_the_position_at_a_time_that_has_not_come_is_invalid(self) -> None:
+    def test_the_position_at_a_time_that_has_not_come_is_invalid(self) -> None:
         with Cluster() as cluster, Client(cluster.addresses, deadline=60) as client:
             client.create_accounts(ACCOUNTS)
             with self.assertRaises(mendlog.Invalid):

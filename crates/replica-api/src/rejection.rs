@@ -15,7 +15,7 @@ pub enum Rejection {
     NumberUsed,
     /// A queue or a quota had no room for the call. Clients get `RESOURCE_EXHAUSTED`.
     #[error(
-        "the cluster is overloaded: {0}; a write may or may not have run, so send the same request again later"
+        "the cluster is overloaded: {0}; if the call was a write, it may or may not have run, so send the same request again later"
     )]
     Overloaded(Overload),
     /// Too few replicas have disk space to commit a write. Clients get `RESOURCE_EXHAUSTED`.
@@ -24,13 +24,13 @@ pub enum Rejection {
     /// The call could not be answered, and a write may or may not have run. Clients get
     /// `UNAVAILABLE`.
     #[error(
-        "no answer could be had, as {0}; a write may or may not have run, so send the same request again, to any replica"
+        "no answer could be had, as {0}; if the call was a write, it may or may not have run, so send the same request again, to any replica"
     )]
     Unavailable(Unavailability),
     /// Committed data is lost, so writes are halted or a read cannot be answered. Clients get
     /// `DATA_LOSS`.
     #[error(
-        "no replica in reach holds an intact copy of some committed data; the replicas' status says which; a write may or may not have run"
+        "no replica in reach holds an intact copy of some committed data; the replicas' status says which; if the call was a write, it may or may not have run"
     )]
     DataLoss,
     /// The bank has exceeded its rate of transfers, of refused transfers, or of repeated old

@@ -301,10 +301,16 @@ class Client:
         return Attempts(self._route, 10_000).call("SearchLog", request, api.SearchLogResponse)
 
     def position_at(self, time: Time) -> int:
-        """The position of the last entry that was logged at or before a time, or 0 if none was."""
+        """The position of the last entry that was logged at or before a time, or 0 if none was.
+
+        It raises `Invalid` if entries can still get that time.
+        """
         request = api.GetLogPositionRequest(time=_moment(time))
         attempts = Attempts(self._route, ITEMS_PER_ENTRY)
-        return attempts.call("GetLogPosition", request, api.GetLogPositionResponse).position_at_time
+        answer = attempts.call("GetLogPosition", request, api.GetLogPositionResponse)
+        if answer.position_at_time >= answer.position:
+            raise Invalid("that time has not come yet: nothing later has been logged, so entries can still get it")
+        return answer.position_at_time
 
     def transfers(
         self, ids: Iterable[Id], *, sender: int | Literal["own", "operator"] | None = None

@@ -94,6 +94,9 @@ class Credentials:
                 socket.create_connection((target.hostname, target.port or 443), max(timeout, 0.001)) as plain,
                 self._context.wrap_socket(plain, server_hostname=target.hostname) as secure,
             ):
+                theirs = x509.load_der_x509_certificate(secure.getpeercert(binary_form=True) or b"")
+                if isinstance(theirs.public_key(), Ed25519PublicKey):
+                    return "its certificate has an Ed25519 key, which gRPC for Python does not support"
                 # With TLS 1.3, a client learns that its certificate was refused only when it reads. The write
                 # fails if the replica has already closed the connection, but its alert can still be read.
                 with suppress(ConnectionError, ssl.SSLEOFError):

@@ -389,13 +389,34 @@ public final class Client implements AutoCloseable {
                 answer.getIncarnation()));
   }
 
-  /** Finds the position of the last entry that was logged at or before a time, or 0 if none was. */
+  /**
+   * Finds the position of the last entry that was logged at or before a time, or 0 if none was. It
+   * fails with {@link MendlogException.Invalid} if entries can still get that time.
+   */
   public CompletableFuture<Long> positionAt(Instant time) {
+    return readPosition(
+        time,
+        answer -> {
+          Validation.require(
+              answer.getPositionAtTime() < answer.getPosition(),
+              "that time has not come yet: nothing later has been logged, so entries can still get"
+                  + " it");
+          return answer.getPositionAtTime();
+        });
+  }
+
+  /** Like {@link #positionAt}, but gives the end of the log for a time that has not come. */
+  CompletableFuture<Long> positionSoFar(Instant time) {
+    return readPosition(time, GetLogPositionResponse::getPositionAtTime);
+  }
+
+  private CompletableFuture<Long> readPosition(
+      Instant time, Function<GetLogPositionResponse, Long> decode) {
     return read(
         LedgerServiceGrpc.getGetLogPositionMethod(),
         GetLogPositionRequest.newBuilder().setTime(Wire.nanos(time)).build(),
         Config.ITEMS_PER_ENTRY,
-        GetLogPositionResponse::getPositionAtTime);
+        decode);
   }
 
   /** Reads the ledger's incarnation, which is 0 until it is first restored or recovered. */

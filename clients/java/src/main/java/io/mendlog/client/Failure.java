@@ -89,6 +89,12 @@ record Failure(Kind kind, Status status) {
     if (text.startsWith("First received frame was not SETTINGS")) {
       return "it did not answer in plain HTTP/2, so it may need TLS";
     }
+    // A replica sends this alert if its key is of no kind that the client has offered to verify.
+    if (text.toLowerCase(Locale.ROOT).contains("handshake_failure")) {
+      return "the TLS handshake failed, probably because its certificate has an Ed25519 key, which"
+          + " gRPC for Java does not support: "
+          + text;
+    }
     return isCertificateError(status)
         ? "the TLS handshake failed over a certificate: " + text
         : text;

@@ -72,7 +72,7 @@ final class FirstIds {
       // If it was not due, it had been closed only by the same chain, which was undone.
       case OPEN ->
           client
-              .positionAt(hold.deadline().minusNanos(1))
+              .positionSoFar(hold.deadline().minusNanos(1))
               .thenApply(last -> Optional.of(Hold.NotOpen.EXPIRED).filter(why -> last < position));
     };
   }

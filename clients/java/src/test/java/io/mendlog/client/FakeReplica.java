@@ -5,6 +5,8 @@ import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import io.mendlog.v1.CreateTransfersRequest;
+import io.mendlog.v1.GetLogPositionRequest;
+import io.mendlog.v1.GetLogPositionResponse;
 import io.mendlog.v1.GetStatusRequest;
 import io.mendlog.v1.GetStatusResponse;
 import io.mendlog.v1.GetTransfersRequest;
@@ -107,6 +109,15 @@ final class FakeReplica implements AutoCloseable {
           @Override
           public void readLog(ReadLogRequest request, StreamObserver<ReadLogResponse> reply) {
             feeds.accept(reply);
+          }
+
+          /** The log has seven entries, and the time of each is its position. */
+          @Override
+          public void getLogPosition(
+              GetLogPositionRequest request, StreamObserver<GetLogPositionResponse> reply) {
+            var answer = GetLogPositionResponse.newBuilder().setPosition(7);
+            reply.onNext(answer.setPositionAtTime(Math.min(request.getTime(), 7)).build());
+            reply.onCompleted();
           }
 
           @Override

@@ -2,6 +2,7 @@ package io.mendlog.client;
 
 import static io.mendlog.v1.Outcome.OUTCOME_ACCEPTED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.mendlog.v1.GetTransfersResponse;
 import java.time.Duration;
@@ -30,6 +31,17 @@ class FirstIdsTest {
           };
       Instant date = now.minus(Duration.ofDays(5));
       assertEquals(3, Client.await(FirstIds.positionOf(client, Sender.bank(1), id, date)));
+    }
+  }
+
+  @Test
+  void thePositionAtATimeThatHasNotComeIsInvalid() throws Exception {
+    try (var replica = new FakeReplica();
+        var client = Client.builder(replica.address()).deadline(Duration.ofSeconds(60)).build()) {
+      assertEquals(6, Client.await(client.positionAt(Instant.ofEpochSecond(0, 6))));
+      Instant future = Instant.ofEpochSecond(0, 7);
+      assertThrows(MendlogException.Invalid.class, () -> Client.await(client.positionAt(future)));
+      assertEquals(7, Client.await(client.positionSoFar(future)));
     }
   }
 
