@@ -15,6 +15,7 @@ and named a new incarnation as soon as their feed reached it ([S683](bugs/S683.m
 | What counts as a fence? | Any `Precondition` for the whole request. The Java client does not give the reason | Matching the message's text. The other causes, such as a level that is too low, also pass without any change to the message |
 
 The payee's late answers need no record. The ledger lists the open holds, and the gateway goes through them at every start.
+At first it also took those of the page in hand, and so sometimes answered a hold twice. The second answer was only a repeat, but a test that counts entries showed it.
 
 A refused post needed no change (U13): the payer's gateway rejects only on a refused hold, a void or an expiry. `test_a_refused_post_is_no_rejection` keeps it so.
 

@@ -154,11 +154,8 @@ class Ledger:
         old = [(self.home / disk).rename(self.home / uuid.uuid4().hex).name for disk in disks]
         restore = f"restore {self.archive} {choice} --gone=0,1,2,3,4,5 --salvage {' '.join(old)}"
         token = json.loads(self.run(f"{restore} --json"))["token"]
-        said = self.run(f"{restore} --json --confirm={token} --data {' '.join(disks)}")
-        incarnation = json.loads(said.splitlines()[-1])["incarnation"]
+        self.run(f"{restore} --confirm={token} --data {' '.join(disks)}")
         self.start()
-        # A gateway does not mark its bank. The mark comes before the opening, so that nothing has to wait for it.
-        self("operator", f"limits set --reconciled={incarnation} --marked-since=0")
         # A gateway makes its bank firm-only as it signs on, and opening asks before that is given up.
         # The plan's token confirms only what the plan named.
         opened = json.loads(self("operator", f"open --confirm={token} --json"))

@@ -360,6 +360,7 @@ class Gateways(SchemeCase):
         for bank, position in ((payer, 0), (payee, kept)):
             (bank.home / "cursor").write_text(f"{position} 0")
             bank.start()
+            bank.wait_for("its cancellations and its mark", (bank.home / "reconciled").exists)
         send_both()
         self.assertEqual([len(payer.files(it, paid)) for it in ("pacs.002", "pacs.004")], [1, 2])
         self.assertEqual([len(payee.files(it)) for it in ("pacs.002", "pacs.008")], [2, 3])

@@ -43,6 +43,9 @@ public final class Payee extends Gateway {
   /** Has a permit whenever a hold that the feed has passed may still need its answer. */
   private final Semaphore unanswered = new Semaphore(1);
 
+  /** The end of the last page in which an answer was fenced. That page may be unfinished. */
+  private volatile long fencedThrough;
+
   private Payee(Path directory) throws IOException {
     super(directory);
     presence = new Presence(ledger, scheme.self.account(), Spool.open(home.path("sign-offs")));
@@ -103,17 +106,18 @@ public final class Payee extends Gateway {
 
   private void answerOpenHolds(Client alone) throws IOException {
     long incarnation = reconciliation.incarnation();
-    var passed = progress.begun();
+    var passed = progress.finished();
     if (passed.incarnation() != incarnation) {
       throw new Waiting("the feed is in another incarnation");
     }
+    long through = Math.max(passed.position(), fencedThrough);
     Waiting fenced = null;
     var first = Hold.Query.first(HOLDS_PER_PAGE).incoming().withoutReferences();
     List<Hold> holds = Client.await(ledger.openHolds(first));
     while (!holds.isEmpty()) {
       for (Hold hold : holds) {
         boolean isOurs = hold.firm() && hold.creditAccount() == scheme.self.account();
-        if (isOurs && hold.position() <= passed.position()) {
+        if (isOurs && hold.position() <= through) {
           Entry entry = entryAt(hold.position(), incarnation).orElseThrow();
           Transfer answer = answer(entry, entry.transfer().orElseThrow());
           try {
@@ -151,12 +155,17 @@ public final class Payee extends Gateway {
     }
     // The outcomes do not matter here. A refused post leaves its hold open until it expires, and the
     // customer is credited only for a post that the feed shows as accepted.
+    boolean isFenced = false;
     for (var answer : answers) {
       try {
         await(answer);
       } catch (Waiting fenced) {
-        unanswered.release();
+        isFenced = true;
       }
+    }
+    if (isFenced) {
+      fencedThrough = entries.get(entries.size() - 1).position();
+      unanswered.release();
     }
   }
 
