@@ -25,7 +25,7 @@ from run import DEADLINE_SECONDS, Runner, check_success
 
 Json = Any
 
-# Every transfer of a family names this account, so that freezing it refuses them all, and its bank's feed has them all.
+# Every transfer of a family names this account, so that freezing it refuses them all.
 HUB = 2
 BANK_OF = {1: 1, 4: 1, HUB: 2, 3: 3, 6: 3}
 HOLDERS = ("operator", "operator-alice", "operator-bob", "bank-1", "bank-2", "bank-3")
@@ -253,7 +253,8 @@ class Ledger:
         return ran.returncode, ran.stdout
 
     def read_log(self) -> None:
-        feed = self.do("bank-2", "feed", {"after": self.position})
+        # Only the operator's feed says which transfers of other senders were sweeps.
+        feed = self.do("operator", "feed", {"after": self.position})
         for entry in (it for it in feed["entries"] if it.get("transfer")):
             if entry["outcome"] == "accepted":
                 self.log.append(Payment.of(entry))
@@ -269,11 +270,14 @@ class Ledger:
         """Makes other payments until all that has been logged has left the ID window."""
         # The window moves by whole epochs, which long entries fill sooner.
         filler = {"debit": 3, "credit": 6, "amount": 1, "reference": "f" * 35}
+        self.read_log()
         logged_by = time.time_ns()
         give_up = time.monotonic() + 2 * DEADLINE_SECONDS
         while self.cluster.window_start(str(UUID(int=1))) <= logged_by:
             assert time.monotonic() < give_up, "the ID window does not move"
             self.do("bank-3", "submit", [filler] * 2000)
+        # The hub's bank sees none of these, so its feed skips them quickly.
+        self.position = self.do("bank-2", "feed", {"after": self.position})["position"]
 
     def by_pay(self, library: str, sender: str, chain: list[Transfer]) -> list[Said]:
         [transfer] = chain

@@ -10,4 +10,4 @@
 
 **Test.** `freezing_or_unfreezing_one_side_leaves_the_other_as_it_is`, which fails with the earlier command.
 
-**Cost.** One read. Two operators who change different sides of one account in the same instant can still overwrite each other, and the command prints what it set. Ruling that out would need a new kind of entry.
+**Cost.** One read. Two commands at once can still overwrite each other: see [S604](S604.md).

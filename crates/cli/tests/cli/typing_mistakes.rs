@@ -105,3 +105,28 @@ async fn freezing_or_unfreezing_one_side_leaves_the_other_as_it_is() {
         assert_eq!(sides, frozen, "{change}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "one freeze lifted the other")]
+async fn known_bug_s604_freezes_of_both_sides_at_once_both_stay() {
+    let cluster = Cluster::secure(1).await;
+    let run = |line: &str| run_as(&cluster, "operator", line).assert_ok();
+    // The commands overlap in most rounds, so some round is all but sure to show it.
+    for _ in 0..200 {
+        run("account unfreeze 1");
+        let freezes = ["--debits", "--credits"].map(|side| {
+            let line = format!(
+                "account freeze 1 {side} --tls-ca certs/ca.pem --tls-cert certs/operator.pem \
+                 --tls-key certs/operator.key"
+            );
+            let mut freeze = cluster.command();
+            freeze.args(line.split_whitespace()).spawn().unwrap()
+        });
+        for mut freeze in freezes {
+            assert!(freeze.wait().unwrap().success());
+        }
+        let shown: Value = serde_json::from_str(&run("account show 1 --json")).unwrap();
+        let sides = ["debits_frozen", "credits_frozen"].map(|it| shown[it].as_bool().unwrap());
+        assert_eq!(sides, [true, true], "one freeze lifted the other");
+    }
+}

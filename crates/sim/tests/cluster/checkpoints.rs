@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_base::{Position, ReplicaId};
+use mendlog_base::{Level, Position, ReplicaId};
 use mendlog_ledger::{AccountId, Caller, Operation};
 use mendlog_replica::{Call, Event, Lane};
-use mendlog_sim::{Cluster, Corruption, Messages, Paid, Setup, millis, seconds, transfer};
+use mendlog_sim::{Cluster, Corruption, Mark, Messages, Paid, Setup, millis, seconds, transfer};
 use mendlog_state::{Manifest, Query};
 use mendlog_store::superblock::{self, Change};
 use mendlog_store::{Address, FileName, Store, TableKind, TableWriter};
@@ -271,9 +271,9 @@ fn a_replica_whose_checkpoint_differs_from_the_rest_rebuilds() {
     assert_eq!(cluster.ask(F, Call::StateHash), right);
 }
 
-/// Six stopped replicas that have ended two epochs.
-fn six_with_two_epochs() -> (Cluster, Paid) {
-    let (mut cluster, x) = six_with_history();
+/// Ends two epochs, and stops the replicas.
+fn with_two_epochs(mut cluster: Cluster) -> (Cluster, Paid) {
+    let x = cluster.commit(transfer(1, 2, 100));
     let geometry = cluster.world.setup.cluster().geometry;
     cluster.commit_blocks((2 * geometry.epoch_segments() * geometry.segment_blocks) as _);
     cluster.assert_converges().settle().run_for(millis(500));
@@ -302,7 +302,7 @@ fn rivals(cluster: &Cluster) -> [usize; 6] {
 #[test]
 fn replicas_whose_indexes_differ_with_no_majority_report_it_and_agree_while_serving() {
     for variants in [[1, 1, 1, 2, 2, 2], [1, 2, 3, 4, 5, 6], [1, 1, 2, 2, 3, 3]] {
-        let (mut cluster, x) = six_with_two_epochs();
+        let (mut cluster, x) = with_two_epochs(six_tiny());
         for (replica, variant) in ALL.into_iter().zip(variants) {
             forge_history(&mut cluster, replica, variant);
         }
@@ -319,6 +319,32 @@ fn replicas_whose_indexes_differ_with_no_majority_report_it_and_agree_while_serv
         assert_eq!(rivals(&cluster), [0; 6], "{variants:?}");
         cluster.assert_repairs().assert_holds(x);
     }
+}
+
+#[test]
+fn replicas_whose_indexes_differ_serve_beside_the_previous_release_and_agree_once_upgraded() {
+    let (mut cluster, x) = with_two_epochs(before_the_raise(Setup::of(6).tiny()));
+    for (replica, variant) in ALL.into_iter().zip([1, 1, 1, 2, 2, 2]) {
+        forge_history(&mut cluster, replica, variant);
+    }
+    let pay_for_a_while = |cluster: &mut Cluster| {
+        for _ in 0..100 {
+            cluster.commit(transfer(1, 2, 1));
+            cluster.run_for(millis(200));
+        }
+    };
+
+    pay_for_a_while(cluster.install([D, E, F], Level::V6).start(ALL));
+    assert!(cluster.world.coverage.reached(Mark::NewerMessageWithheld) > 0);
+    assert_eq!(rivals(&cluster), [3; 6]);
+
+    for replica in [D, E, F] {
+        cluster.stop([replica]).install([replica], Level::NEWEST);
+        cluster.start([replica]).run_until_caught_up(replica);
+    }
+    pay_for_a_while(&mut cluster);
+    assert_eq!(rivals(&cluster), [0; 6]);
+    cluster.assert_repairs().assert_holds(x);
 }
 
 #[test]

@@ -105,7 +105,6 @@ fn clusters_keep_every_guarantee_while_releases_are_changed_and_the_level_is_rai
         Mark::RefusedRaise,
         Mark::LevelRaised,
         Mark::OldReleaseTurnedAway,
-        Mark::NewerMessageWithheld,
     ] {
         assert!(coverage.reached(mark) > 0, "never reached: {mark:?}");
     }
