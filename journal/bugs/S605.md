@@ -1,4 +1,4 @@
-# S605: two tests depended on what two fixes had removed
+# S605: three tests depended on what fixes had removed
 
 **Status:** fixed
 
@@ -9,3 +9,5 @@ The test now reads the operator's feed. Its rules are the same.
 
 **The random runs that change releases** had to withhold a message from an older release at least once. Wire version 15 adds one message, which is sent only while checkpoints differ, and no random run makes them differ.
 That demand moved to `replicas_whose_indexes_differ_serve_beside_the_previous_release_and_agree_once_upgraded`, which also checks what the cluster does without the message.
+
+**The test of `accept-time`** ended with a hold on a ledger that had no account, to show that the clock was trusted. Such a ledger now logs no transfer, since a load could still begin. The test opens the two accounts first.

@@ -571,4 +571,30 @@ mod tests {
             (Outcome::Accepted, false)
         );
     }
+
+    #[test]
+    #[should_panic(expected = "an ordinary restore makes new payments wait")]
+    fn known_bug_s606_a_doubt_from_below_level_7_is_not_dated_at_a_later_restore() {
+        let mut restores = Restores::default();
+        for (position, incarnation, unproven) in [(101, 7, 5), (201, 8, 0)] {
+            let restored = Restored {
+                incarnation,
+                parent: restores.incarnation(),
+                parent_hash: Hash::ZERO,
+                cursors: CursorLimits {
+                    unproven,
+                    ..CursorLimits::NONE
+                },
+            };
+            restores.restore(Position(position), restored);
+            restores.raise_fence();
+            restores.open(incarnation, Timestamp(position));
+        }
+        restores.begin_waits(None);
+        assert_ne!(
+            restores.waits.unwrap().doubted_at,
+            Some(Position(201)),
+            "an ordinary restore makes new payments wait"
+        );
+    }
 }

@@ -496,6 +496,8 @@ pub(super) fn await_health(cluster: &mut Cluster) {
 
 #[cfg(test)]
 mod tests {
+    use mendlog_ledger::Operation;
+
     use super::*;
     use crate::{Rng, Setup};
 
@@ -525,7 +527,8 @@ mod tests {
             assert_eq!(in_doubt(&mut cluster), 0);
             let is_accepted = |it: &_| matches!(it, mendlog_replica::Event::WaitEnded(_));
             assert_eq!(cluster.has_event(is_accepted), doubting > 0);
-            cluster.commit_all([mendlog_ledger::Operation::Transfer(crate::hold(1, 2, 1, 4))]);
+            cluster.commit_all([1, 2].map(|id| Operation::Account(crate::account(id))));
+            cluster.commit_all([Operation::Transfer(crate::hold(1, 2, 1, 4))]);
         }
     }
 

@@ -372,3 +372,23 @@ fn known_bug_k30_a_clock_that_first_runs_fast_in_the_lost_entries_gets_a_retry_p
     let answer = send(cluster.run_for(seconds(20)), PAYER, &[queued]);
     assert_ne!(answer, PAID, "a retry that seems new was not stopped");
 }
+
+#[test]
+#[should_panic(expected = "a retry that seems new was not stopped")]
+fn known_bug_k30_a_clock_that_ran_fast_only_below_level_7_gets_a_retry_past_the_fence() {
+    let mut cluster = before_the_raise(mendlog_sim::Setup {
+        buckets: 1,
+        ..mendlog_sim::Setup::of(6)
+    });
+    cluster.world.stops_at_fence = true;
+    let [earlier, queued] = [2, 9].map(|to| ahead(&mut cluster, transfer(1, to, 5), seconds(20)));
+    assert_eq!(send(&mut cluster, PAYER, &[earlier]), PAID);
+    cut_off_from_archive(cluster.assert_archived(), ALL);
+    let refusal = send(&mut cluster, PAYER, &[queued]);
+    assert_eq!(refusal, Ok(Outcome::AccountNotFound));
+    restore(&mut cluster, &to(Target::End), &[]);
+    cluster.commit_all([Operation::Account(account(9))]);
+
+    let answer = send(cluster.run_for(seconds(20)), PAYER, &[queued]);
+    assert_ne!(answer, PAID, "a retry that seems new was not stopped");
+}
