@@ -576,7 +576,12 @@ mod tests {
     #[should_panic(expected = "an ordinary restore makes new payments wait")]
     fn known_bug_s606_a_doubt_from_below_level_7_is_not_dated_at_a_later_restore() {
         let mut restores = Restores::default();
-        for (position, incarnation, unproven) in [(101, 7, 5), (201, 8, 0)] {
+        for (position, unproven) in [(101, 5), (201, 0)] {
+            let flags = IncarnationFlags {
+                unproven,
+                is_unpublished: false,
+            };
+            let incarnation = flags.write(position << 48, Position(position));
             let restored = Restored {
                 incarnation,
                 parent: restores.incarnation(),
