@@ -361,7 +361,8 @@ public final class ConformanceRunner {
   }
 
   private static OptionalInt bank(Given with) {
-    return with.find("bank").stream().mapToInt(Given::integer).findAny();
+    var bank = with.find("bank").filter(it -> !it.json.isJsonNull());
+    return bank.stream().mapToInt(Given::integer).findAny();
   }
 
   private static Account account(Given with) {
