@@ -260,7 +260,7 @@ impl Client {
             return Ok(position);
         }
         Err(crate::Error::Invalid(
-            "that time has not come yet: nothing later has been logged, so entries can still get it".to_owned(),
+            "that time has not come yet, or the replica runs 0.6.0 and cannot tell: nothing later has been logged, so entries can still get it".to_owned(),
         ))
     }
 

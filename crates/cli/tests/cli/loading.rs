@@ -6,7 +6,9 @@ use std::io::{BufRead, BufReader};
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
-use mendlog_client::{AccountId, Client, Error, Outcome, Transfer, TransferKind, Uuid};
+use mendlog_client::{
+    AccountId, Client, Error, LogSearch, Outcome, Period, Transfer, TransferKind, Uuid,
+};
 use serde_json::Value;
 
 use crate::cluster::{Cluster, eventually};
@@ -406,6 +408,111 @@ async fn a_quiet_ledger_exports_two_moments_and_refuses_one_that_has_not_come() 
     export(&humantime::format_rfc3339(soon).to_string()).assert_ok();
     assert!(std::time::SystemTime::now() > soon);
     export("2200-01-01").assert_fails(2, "that time has not come yet");
+    // A replica of 0.6.0 gives the same answer for a past time on a quiet ledger.
+    let ahead = cluster.run("position-at 2200-01-01");
+    ahead.assert_fails(2, "or the replica runs 0.6.0");
+}
+
+#[tokio::test]
+async fn open_refuses_after_a_load_that_failed_before_it_sent_a_line() {
+    let cluster = Cluster::of(1).await;
+    let assert_stays_closed = || {
+        let ran = cluster.run("open");
+        ran.assert_fails(3, "its load has not finished");
+    };
+    let transfers = |name, line: &str| {
+        write(
+            &cluster,
+            name,
+            format!("from,to,amount,created_at\n{line}\n"),
+        );
+    };
+    write(&cluster, "a.csv", "id,bank,currency\n1,1,GBP\n2,2,GBP\n");
+    transfers("history.csv", "1,2,5,2024-01-01T00:00:00Z");
+    transfers("no-account.csv", "1,9,5,2024-01-02T00:00:00Z");
+    transfers("malformed.csv", "1,2,five,2024-01-02T00:00:00Z");
+    // On a new ledger, after accounts, and after transfers.
+    for good in ["load a.csv", "load history.csv", "load a.csv history.csv"] {
+        cluster.run("load malformed.csv").assert_fails(2, "line 2");
+        assert_stays_closed();
+        cluster.run(good).assert_ok();
+    }
+    for bad in ["no-account.csv", "missing.csv"] {
+        assert_ne!(cluster.run(&format!("load {bad}")).code, Some(0));
+        assert_stays_closed();
+        let said = cluster.run("load a.csv").assert_ok();
+        assert!(said.contains("repeat the last load of transfers"), "{said}");
+        assert_stays_closed();
+        cluster.run("load history.csv").assert_ok();
+    }
+    // Neither of these undoes a finished load.
+    cluster.run("load a.csv").assert_ok();
+    let dry = cluster.run("load malformed.csv --dry-run");
+    dry.assert_fails(2, "line 2");
+    cluster.run("open").assert_ok();
+}
+
+/// How many accepted transfers a search finds from `since` on, if only its first page has that time, as in
+/// the clients of 0.6.0.
+async fn found_by_old_paging(cluster: &Cluster, since: u64, limit: u32) -> usize {
+    let since = Some(std::time::UNIX_EPOCH + Duration::from_secs(since));
+    let mut next = Some(LogSearch {
+        period: Period { since, until: None },
+        accepted_only: true,
+        limit,
+        ..LogSearch::default()
+    });
+    let (client, mut found) = (cluster.client(), 0);
+    while let Some(search) = next {
+        let page = client.search_log(&search).await.unwrap();
+        found += page.entries.len();
+        next = search.after(&page).map(|it| LogSearch {
+            period: Period::default(),
+            ..it
+        });
+    }
+    found
+}
+
+/// Loads a payment for each of these minutes after `START`. The earlier runs' must be among them.
+fn load_minutes(cluster: &Cluster, minutes: std::ops::Range<u64>) {
+    let mut text = String::from("from,to,amount,created_at\n");
+    for nth in minutes {
+        let time = std::time::UNIX_EPOCH + Duration::from_secs(START + 60 * nth);
+        writeln!(text, "1,2,1,{}", humantime::format_rfc3339(time)).unwrap();
+    }
+    write(cluster, "a.csv", "id,bank,currency\n1,1,GBP\n2,2,GBP\n");
+    write(cluster, "t.csv", text);
+    cluster.run("load a.csv t.csv").assert_ok();
+}
+
+#[tokio::test]
+async fn a_searchs_first_page_passes_the_older_transfers_of_every_run_of_a_load() {
+    let cluster = Cluster::of(1).await;
+    load_minutes(&cluster, 0..3_000);
+    load_minutes(&cluster, 0..6_000);
+    cluster.run("open").assert_ok();
+    let found = found_by_old_paging(&cluster, START + 60 * 5_990, 100).await;
+    assert_eq!(found, 10);
+}
+
+/// Bug S711.
+#[tokio::test]
+#[should_panic(expected = "the search found transfers from before its range")]
+async fn known_bug_s711_old_paging_keeps_to_its_range_after_a_load_of_many_accounts() {
+    let cluster = Cluster::of(1).await;
+    // More than one page of a search reads.
+    let accounts = String::from_iter((3..300_000).map(|it| format!("{it},1,GBP\n")));
+    write(
+        &cluster,
+        "many.csv",
+        format!("id,bank,currency\n{accounts}"),
+    );
+    cluster.run("load many.csv").assert_ok();
+    load_minutes(&cluster, 0..5);
+    cluster.run("open").assert_ok();
+    let found = found_by_old_paging(&cluster, START + 60 * 4, 100).await;
+    assert_eq!(found, 1, "the search found transfers from before its range");
 }
 
 #[tokio::test]

@@ -20,35 +20,53 @@ pub async fn page<F: Future<Output = Result<Answer>>>(
 ) -> Result<api::SearchLogResponse> {
     let mut search = decode(request)?;
     let cursor = search.after;
+    let times = search.filter.times.clone();
+    let range_after = |after| {
+        let times = times.clone();
+        read(Query::FeedRange { times, after })
+    };
     if request.since.is_some() || request.until.is_some() {
-        let query = Query::FeedRange {
-            times: search.filter.times.clone(),
-            after: cursor,
-        };
-        let Found::Range { after, last } = read(query).await?.found else {
-            return Err(encode::mismatch());
-        };
+        let (after, last) = range(range_after(cursor).await?)?;
         search.after = after;
         search.last = search.last.min(last);
     }
-    let last = search.last;
-    let answer = read(Query::SearchLog(Box::new(search))).await?;
-    feed::check_within_log(cursor, answer.position)?;
-    let Found::Searched {
-        entries,
-        through,
-        incarnation,
-    } = answer.found
-    else {
-        return Err(encode::mismatch());
-    };
-    Ok(api::SearchLogResponse {
-        entries: encode::entries(entries),
-        through_position: through.0,
-        last_position: last.min(answer.position).0,
-        incarnation,
-        ..Default::default()
-    })
+    let mut page = api::SearchLogResponse::default();
+    loop {
+        let answer = read(Query::SearchLog(Box::new(search.clone()))).await?;
+        feed::check_within_log(cursor, answer.position)?;
+        let Found::Searched {
+            entries,
+            through,
+            incarnation,
+        } = answer.found
+        else {
+            return Err(encode::mismatch());
+        };
+        search.last = search.last.min(answer.position);
+        search.limit = search.limit.saturating_sub(entries.len());
+        page.entries.extend(encode::entries(entries));
+        page.through_position = through.0;
+        page.last_position = search.last.0;
+        page.incarnation = incarnation;
+        if request.since.is_none() || search.limit == 0 || through >= search.last {
+            return Ok(page);
+        }
+        // A page with room left does not end among loaded transfers from before `since`, which a client
+        // that leaves the times out of its next request would get. Each further turn passes a run of a load.
+        (search.after, _) = range(range_after(through).await?)?;
+        if search.after <= through {
+            return Ok(page);
+        }
+        search.after = search.after.min(search.last);
+    }
+}
+
+/// The two positions in the answer to a [`Query::FeedRange`].
+fn range(answer: Answer) -> Result<(Position, Position)> {
+    match answer.found {
+        Found::Range { after, last } => Ok((after, last)),
+        _ => Err(encode::mismatch()),
+    }
 }
 
 /// The search that `request` asks for.

@@ -85,39 +85,48 @@ struct Summary {
     after: u64,
 }
 
+impl Summary {
+    fn of(files: &Files) -> Self {
+        Self {
+            accounts: files.accounts.len(),
+            transfers: files.transfers.len(),
+            ..Self::default()
+        }
+    }
+
+    fn counts(&self) -> String {
+        format!(
+            "{} accounts and {} transfers",
+            self.accounts, self.transfers
+        )
+    }
+}
+
 /// Runs `mendlog load`.
 pub async fn run(args: Args) -> Result {
     let began = Instant::now();
-    let files = Files::read(&args.files, &args.times)?;
-    let mut summary = Summary {
-        accounts: files.accounts.len(),
-        transfers: files.transfers.len(),
-        ..Summary::default()
-    };
-    let counts = format!(
-        "{} accounts and {} transfers",
-        summary.accounts, summary.transfers
-    );
     if args.dry_run {
-        let text = || format!("{counts}, all well formed");
+        let summary = Summary::of(&Files::read(&args.files, &args.times)?);
+        let text = || format!("{}, all well formed", summary.counts());
         return args.format.print_one(&summary, text);
     }
     let client = args.cluster.client()?;
-    let unlisted = unlisted_banks(&client, &files).await?;
-    files.refuse(files.repeated_ids(&unlisted))?;
-    // Files of accounts say nothing about the transfers, so those stay as finished or unfinished as they were.
-    let is_accounts_only = !files.has_transfers_file && args.after == 0;
-    let mut may_finish = true;
-    if is_accounts_only {
-        let status = loading_status(&args, client.positions(None).await?.position).await;
-        may_finish = status.is_none_or(|it| !it.unfinished || it.transfers == 0);
-    }
+    let before = loading_status(&args, client.positions(None).await?.position).await;
+    // This comes before the files are read, so that `mendlog open` refuses however this run fails.
     let (position, loader) = match client.begin_loading().await {
         Err(ClientError::Refused(receipt)) => {
             return Err(why_not_begun(&args, &client, receipt).await);
         }
         begun => begun?,
     };
+    let files = Files::read(&args.files, &args.times)?;
+    let mut summary = Summary::of(&files);
+    let unlisted = unlisted_banks(&client, &files).await?;
+    files.refuse(files.repeated_ids(&unlisted))?;
+    // Files of accounts say nothing about the transfers, so those stay as finished or unfinished as they were.
+    let is_accounts_only = !files.has_transfers_file && args.after == 0;
+    let may_finish =
+        !is_accounts_only || before.is_none_or(|it| !it.unfinished || it.transfers == 0);
     let loaded = async {
         if args.after >= position {
             let error = Error::new(format!("the log does not reach --after {}", args.after));
@@ -153,8 +162,13 @@ pub async fn run(args: Args) -> Result {
             0 => String::new(),
             after => format!("\nTo load further transfers, give --after {after}."),
         };
+        let next = match may_finish {
+            true => "Check the balances with `mendlog reconcile`, and then run `mendlog open`.",
+            false => "An earlier run did not finish, so repeat the last load of transfers before `mendlog open`.",
+        };
         format!(
-            "Loaded {counts} in {:.1} s.{earlier}{more}\nCheck the balances with `mendlog reconcile`, and then run `mendlog open`.",
+            "Loaded {} in {:.1} s.{earlier}{more}\n{next}",
+            summary.counts(),
             began.elapsed().as_secs_f64()
         )
     })
@@ -322,7 +336,8 @@ pub fn unfinished(status: &LoadingStatus) -> Error {
     let error = match status.interrupted {
         true => error
             .help("a restore or a recovery has ended the load, so begin again with a new cluster"),
-        false => error.help("run `mendlog load` again, until it succeeds"),
+        false => error
+            .help("run `mendlog load` again, with the last files of transfers, until it succeeds"),
     };
     error
         .help("if `mendlog reconcile` finds no difference and nothing is missing, give --unfinished-load")
