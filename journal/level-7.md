@@ -11,7 +11,7 @@ With level 7, the first recovery after an upgrade would have closed the ledger a
 
 A recovery is proven if a cold start could have chosen the same log. One limit remains. If a store still has entries that an earlier restore gave up, every later plan lists them, and so is not proven.
 
-**The oldest level that is served stays 5,** so a cluster of 0.5.0 can roll straight to this release. The simulator's older release now offers level 5 or 6, by the seed, and its operator asks for the next level and the newest in turn.
+**The oldest level that is served stays 5,** since a cluster of 0.6.0 need not have been raised. A cluster of 0.5.0 must go through 0.6.0, because [wire version 15](checkpoints-that-differ.md) ended version 13. The simulator's older release now offers level 5 or 6, by the seed, and its operator asks for the next level and the newest in turn.
 
 **Sparing the banks after a restore that loses nothing.** Such a restore still leaves the ledger closed, which makes the banks' old transfers wait. So the command prints one `limits set` that marks them all.
 The first idea was to mark every bank that had reconciled with the parent incarnation. That is wrong if the parent was a proven recovery, which no bank reconciles with. So the plan follows the stored plans back to the last one that

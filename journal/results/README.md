@@ -5,8 +5,10 @@ Dated measurements, each with its commits and machines. A page describes the cod
 summarizes the latest. The reviewers on these pages were models.
 
 | Date | Page | Covers |
-| 2027-01-10 | [900 banks through a lossy restore](2027-01-10-900-banks-through-a-restore.md) | No invoice paid twice, with late and silent banks, and how long payments stopped |
 |---|---|---|
+| 2027-01-10 | [The first tests of level 7](2027-01-10-first-tests-of-level-7.md) | Six independent tests, the outside scripts, fresh seeds and the upgrade from 0.6.0 |
+| 2027-01-10 | [Tests that were changed for level 7](2027-01-10-review-of-tests-changed-for-level-7.md) | Which were weakened, and which promises were narrowed |
+| 2027-01-10 | [900 banks through a lossy restore](2027-01-10-900-banks-through-a-restore.md) | No invoice paid twice, with late and silent banks, and how long payments stopped |
 | 2027-01-10 | [The last seeds and planted bugs](2027-01-10-final-seeds-and-planted-bugs.md) | 14,500 seeds, of which two still fail, and a whole run of the planted bugs |
 | 2027-01-10 | [The outside scripts and the audit](2027-01-10-outside-scripts.md) | All 284 cases on two builds, the ports, and a stall of full disks |
 | 2027-01-10 | [Final timings](2027-01-10-final-timings.md) | Production for 140 s, and the audit beside the baseline and 0.5.0 |

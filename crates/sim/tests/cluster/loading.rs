@@ -351,6 +351,31 @@ fn a_payment_that_comes_before_the_load_is_not_refused_for_good() {
     }
 }
 
+#[test]
+fn no_payment_is_logged_behind_the_raise_that_lets_a_load_begin() {
+    let mut held_back = 0;
+    for gap in 0..20 {
+        let mut cluster = Cluster::formatted(Setup::of(6));
+        cluster.install([F], Level::V5).nominate(A).start(ALL);
+        cluster.run_until_leading(A).heal().run_for(seconds(1));
+        cluster.stop([F]).install([F], Level::NEWEST).start([F]);
+        cluster.run_for(seconds(2));
+
+        let raise = cluster.request_all([Operation::Control(Control::RaiseLevel(Level::V6))]);
+        let raise = cluster.call(A, Call::Write(raise));
+        cluster.run_for(std::time::Duration::from_micros(200 * gap));
+        let payment = cluster.submit(A, transfer(1, 2, 5));
+        match [raise, payment].map(|it| cluster.response(it)) {
+            [Ok(Reply::Written(raise)), Ok(Reply::Written(payment))] => {
+                assert!(payment.first < raise.first, "{gap}")
+            }
+            [Ok(_), Err(Rejection::Unavailable(Unavailability::Loading))] => held_back += 1,
+            other => panic!("{other:?}"),
+        }
+    }
+    assert!(held_back > 0);
+}
+
 /// A cluster at `level` that is loading. Accounts 1 to 4 are bank 1's, and account 5 is bank 2's.
 fn loading_at(level: Level) -> (Cluster, RequestId) {
     let mut cluster = Cluster::formatted(with_window());

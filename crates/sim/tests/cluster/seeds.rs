@@ -100,6 +100,7 @@ fn clusters_keep_every_guarantee_while_releases_are_changed_and_the_level_is_rai
     for run in run(1000..1060, 6).into_iter().chain(more) {
         coverage.add(&run.coverage);
     }
+    // The only newer message is sent while checkpoints differ, so `checkpoints.rs` tests its absence.
     for mark in [
         Mark::ReleaseRolledBack,
         Mark::RefusedRaise,

@@ -139,7 +139,11 @@ pub(crate) fn assert_holds(blocks: &[LogBlock], requests: &[Request]) {
         assert_eq!(payload.long_reference, annex.long_reference);
         assert_eq!(attachment, annex.attachment);
         assert_eq!(Author::decode(payload.author).as_ref(), request.author());
-        assert!(request.has_controls() || !payload.is_of_unknown_kind());
+        let is_restore = matches!(
+            payload.decode(),
+            Some(Operation::Control(mendlog_ledger::Control::Restored(_)))
+        );
+        assert!(is_restore || !payload.is_of_unknown_kind());
     });
     assert!(expected.next().is_none());
 }

@@ -436,7 +436,7 @@ async fn the_operators_receipt_of_its_own_old_id_is_not_that_of_a_banks_other_pa
         )
     };
     for id in [own.id, only_repeated.id] {
-        assert_ne!(receipt(id).code, Some(0));
+        receipt(id).assert_fails(4, "--sender");
         operate(
             &cluster,
             &format!("receipt get {id} --sender 2 --keys keys"),
@@ -460,10 +460,5 @@ async fn the_operator_gets_no_receipt_of_a_banks_later_transfer() {
     let keys = operate(&cluster, "receipt keys --cluster-of-one");
     std::fs::write(cluster.root().join("keys"), keys).unwrap();
     let line = format!("receipt get {id} --keys keys");
-    let receipt = run_as(&cluster, "operator", &line);
-    assert_ne!(
-        receipt.code,
-        Some(0),
-        "it got the receipt of a transfer that it never repeated"
-    );
+    run_as(&cluster, "operator", &line).assert_fails(4, "--sender");
 }

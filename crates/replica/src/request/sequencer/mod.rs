@@ -413,6 +413,10 @@ impl Sequencer {
         self.batcher.reserve(&request);
         let requests = vec![request];
         let batch = self.build_batch(cx, primary, &requests, &[]);
+        // The raise may let a ledger with no account load, and then no transfer may follow it.
+        if primary.state_machine.stats().accounts == 0 && !primary.state_machine.can_load() {
+            self.denials_end = batch.head().blocks;
+        }
         self.batcher
             .on_sealed(cx, batch.head(), (vec![origin], requests));
         Some(batch)
