@@ -4,11 +4,12 @@
 //! that the other has no request still on its way. So only one of them may ever send a file's lines
 //! for that bank. Each logs a claim and then reads the other's, and the earlier claim wins.
 //! Different files can share a line that gives its own ID, so each such line is claimed too.
+//! A [cancellation](cancelled_lines) pays nothing, so it needs no claim and yields to none.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::SystemTime;
 
-use mendlog_client::{Client, Entry, Outcome, Sender, Transfer, Uuid};
+use mendlog_client::{Client, Entry, Outcome, Sender, Transfer, TransferKind, Uuid};
 
 use super::earlier::Comparison;
 use super::repeats::Repeats;
@@ -36,7 +37,9 @@ pub async fn announce(client: &Client, file: &Comparison<'_>, uses: &Uses) -> Re
     let senders = uses.senders();
     let mut entries = Vec::from_iter(file.name.map(markers::of_name));
     let mut parts = Vec::new();
-    for (bank, indexes) in senders.by_bank(lines) {
+    let cancelled = cancelled_lines(client, file, uses).await?;
+    for (bank, mut indexes) in senders.by_bank(lines) {
+        indexes.retain(|it| !cancelled.contains(it));
         let mut unsent = indexes.clone();
         unsent.retain(|&it| uses.of(lines[it].id).is_none());
         if unsent.is_empty() {
@@ -94,6 +97,47 @@ pub async fn announce(client: &Client, file: &Comparison<'_>, uses: &Uses) -> Re
         claim_lines(client, file, uses, part).await?;
     }
     Ok(())
+}
+
+/// The indexes of the lines that the file cancels after a restore. Their chains begin with a void of a
+/// hold that neither the ledger nor the file has, so they fail, and only use up their IDs.
+async fn cancelled_lines(
+    client: &Client,
+    file: &Comparison<'_>,
+    uses: &Uses,
+) -> Result<HashSet<usize>> {
+    let mut cancelled = HashSet::new();
+    if file.incarnation == 0 {
+        return Ok(cancelled);
+    }
+    let (lines, senders) = (&file.lines.items, uses.senders());
+    let in_file: HashSet<Uuid> = lines.iter().map(|it| it.id).collect();
+    let mut by_bank = BTreeMap::<u32, Vec<_>>::new();
+    let mut start = 0;
+    for chain in lines.split_inclusive(|it| !it.linked) {
+        if let TransferKind::Void { hold_id } = chain[0].kind
+            && chain[0].linked
+            && !in_file.contains(&hold_id)
+            && let Some(bank) = senders.bank_of(chain[0].debit)
+        {
+            let indexes = start..start + chain.len();
+            by_bank.entry(bank).or_default().push((hold_id, indexes));
+        }
+        start += chain.len();
+    }
+    for (bank, chains) in by_bank {
+        for chains in chains.chunks(LINES_PER_REQUEST) {
+            let holds = Vec::from_iter(chains.iter().map(|it| it.0));
+            let mut known = HashSet::new();
+            for sender in [senders.own(), senders.other(bank)] {
+                let found = client.transfers_in_use(Some(sender), &holds).await?.entries;
+                known.extend(found.iter().filter_map(|it| Some(it.transfer()?.id)));
+            }
+            let failing = chains.iter().filter(|it| !known.contains(&it.0));
+            cancelled.extend(failing.flat_map(|it| it.1.clone()));
+        }
+    }
+    Ok(cancelled)
 }
 
 /// Logs the sizes of the file's groups of identical lines. Call it once the run has its turn.

@@ -274,3 +274,104 @@ async fn one_command_marks_everyone_who_was_not_already_waiting() {
     operate(&cluster, &mark(0)).assert_ok();
     client.pay(old[1].clone()).await.unwrap();
 }
+
+fn write_file(cluster: &Cluster, name: &str, lines: &str) {
+    let text = format!("kind,id,from,to,amount,hold_id,linked\n{lines}");
+    fs::write(cluster.root().join(name), text).unwrap();
+}
+
+/// A line that voids `hold` on account 1, and is linked to the next.
+fn linked_void(hold: Uuid) -> String {
+    format!("void,{},1,2,1,{hold},true\n", Uuid::new_v4())
+}
+
+#[tokio::test]
+async fn an_import_cancels_a_line_that_another_sender_has_claimed() {
+    let mut cluster = three_banks().await;
+    let hold = Transfer::hold(AccountId(1), AccountId(2), 1, HOUR);
+    let bank = cluster.client_as("certs/bank-1");
+    let kept = bank.pay(hold.clone()).await.unwrap();
+    let failure = pay(1, 2, 100);
+    let incarnation = lose_after(&mut cluster, kept).await;
+    let mark = format!("limits set --reconciled {incarnation}");
+    let import = |holder: &str, lines: String| {
+        write_file(&cluster, "file.csv", &lines);
+        let line = format!("import file.csv --incarnation {incarnation}");
+        run_as(&cluster, holder, &line)
+    };
+    run_as(&cluster, "bank-1", &mark).assert_ok();
+    import("bank-1", line_of(&failure)).assert_fails(1, "until the operator has");
+
+    // Behind the void of an open hold, the line could be paid.
+    import("operator", linked_void(hold.id) + &line_of(&failure))
+        .assert_fails(2, "bank 1 has begun");
+    import("operator", linked_void(Uuid::new_v4()) + &line_of(&failure))
+        .assert_fails(3, "2 of 2 lines were refused");
+
+    operate(&cluster, &mark).assert_ok();
+    import("bank-1", line_of(&failure));
+    assert_eq!(received_by_bank_2(&cluster).await, 0);
+}
+
+/// Each of the two senders places a hold, which the other voids and replaces.
+#[tokio::test]
+async fn a_lost_hold_stays_voided_if_whoever_saw_the_void_cancels_it() {
+    assert!(section(BANKS_PAGE, "After a restore").contains("whoever sent it"));
+    assert!(section(OPERATORS_PAGE, "What the banks must do").contains("whoever sent it"));
+    let mut cluster = three_banks().await;
+    let both = [cluster.client(), cluster.client_as("certs/bank-1")];
+    let kept = both[0].pay(pay(1, 2, 1)).await.unwrap();
+    let mut lost = Vec::new();
+    for (placer, voider, amount) in [(0, 1, 10), (1, 0, 100)] {
+        let hold = Transfer::hold(AccountId(1), AccountId(2), amount, HOUR);
+        both[placer].pay(hold.clone()).await.unwrap();
+        let entry = both[voider].transfer(hold.id).await.unwrap().unwrap();
+        let copy = entry.transfer().unwrap().clone();
+        let replacement = pay(1, 2, amount);
+        both[voider].pay(copy.void()).await.unwrap();
+        both[voider].pay(replacement.clone()).await.unwrap();
+        lost.push((placer, voider, hold, copy, replacement));
+    }
+    let incarnation = lose_after(&mut cluster, kept).await;
+
+    let both = both.map(|it| it.in_incarnation(incarnation));
+    for (_, voider, _, copy, _) in &lost {
+        cancel(&both[*voider], copy).await;
+    }
+    let mark = format!("limits set --reconciled {incarnation}");
+    for holder in ["operator", "bank-1", "bank-2"] {
+        run_as(&cluster, holder, &mark).assert_ok();
+    }
+    let payee = (cluster.client_as("certs/bank-2")).in_incarnation(incarnation);
+    for (placer, voider, hold, _, replacement) in lost {
+        both[voider].pay(replacement).await.unwrap();
+        both[placer].pay(hold.clone()).await.unwrap_err();
+        payee.pay(hold.post(hold.amount)).await.unwrap_err();
+    }
+    assert_eq!(received_by_bank_2(&cluster).await, 111);
+}
+
+#[tokio::test]
+async fn a_silent_bank_stops_only_the_file_of_its_own_debits() {
+    let mut cluster = three_banks().await;
+    let kept = cluster.client().pay(pay(1, 2, 1)).await.unwrap();
+    let [funding, fee] = [pay(1, 2, 500), pay(2, 1, 1)].map(|it| line_of(&it));
+    let incarnation = lose_after(&mut cluster, kept).await;
+    let mark = format!("limits set --reconciled {incarnation}");
+    operate(&cluster, &mark).assert_ok();
+    operate(&cluster, &format!("{mark} --bank 1")).assert_ok();
+    let import = |lines: &str| {
+        write_file(&cluster, "file.csv", lines);
+        let line = format!("import file.csv --incarnation {incarnation}");
+        operate(&cluster, &line)
+    };
+
+    import(&format!("{funding}{fee}")).assert_fails(1, "in a file of their own");
+    import(&fee).assert_fails(1, "until bank 2 has");
+    import(&funding).assert_ok();
+    assert_eq!(received_by_bank_2(&cluster).await, 501);
+
+    run_as(&cluster, "bank-2", &mark).assert_ok();
+    import(&fee).assert_ok();
+    assert_eq!(received_by_bank_2(&cluster).await, 500);
+}
