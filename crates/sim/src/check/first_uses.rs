@@ -151,9 +151,14 @@ impl Asked<'_> {
         let date_named = |it: &Entry| transfer_of(it).filter(|it| it.named_by_date)?.created_at;
         let is_namesake = |paid: &Entry, refusal: &Entry| {
             let date = self.transfer.created_at;
+            let is_named_so = date.is_some() && date_named(refusal) == date;
+            // Once a payment that is named by its date is forgotten, its ID with another date or none is a new one.
+            // That excuses only a different transfer, since the same one has more likely lost its date.
+            let is_reused = paid.position < refusal.position
+                && !self.is_copy(paid)
+                && transfer_of(refusal).is_some_and(|it| it.created_at != date_named(paid));
             self.transfer.id.date().is_none()
-                && date.is_some()
-                && date_named(refusal) == date
+                && (is_named_so || is_reused)
                 && date_named(paid).is_some_and(|it| Some(it) != date)
         };
         let belies = |own: &Entry, refusal: Option<&Entry>| {
