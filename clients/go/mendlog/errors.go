@@ -29,7 +29,7 @@ var (
 	// ErrIDConflict means that a different transfer has used the ID. That transfer may have moved money.
 	ErrIDConflict = errors.New("the ID is already used by a different transfer")
 	// ErrTooOld means that the transfer is dated outside the ID window, and has never run.
-	ErrTooOld = errors.New("the transfer is dated outside the ID window, and has never run")
+	ErrTooOld = errors.New("the transfer is dated outside the ID window, and has never run (if it is a post, void its hold before you pay in another way)")
 	// ErrNotVerified means that a signed receipt, a consistency proof or a list of keys was refused.
 	ErrNotVerified = errors.New("not verified")
 )

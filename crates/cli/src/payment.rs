@@ -162,15 +162,45 @@ impl SenderFilter {
     /// Fails if no sender is named, and `entry` may not be the only one with its ID. Another
     /// sender's entry from before `window_start` is not found, and any bank can use any ID, so a
     /// recent transfer could be taken for an older one. Without TLS there is only one sender.
-    pub fn check_sole(&self, entry: &Entry, window_start: u64, cluster: &Cluster) -> Result {
+    pub async fn check_sole(
+        &self,
+        client: &Client,
+        entry: &Entry,
+        window_start: u64,
+        cluster: &Cluster,
+    ) -> Result {
+        self.check_sole_leg(client, entry).await?;
         let has_banks = cluster.has_tls() || entry.sender_bank.is_some();
         if self.sender.is_some() || window_start == 0 || !has_banks {
             return Ok(());
         }
         let error = "another sender may have used that ID before the ID window";
         Err(Error::new(error)
-            .help(choose_among(&[entry]))
+            .help(choose_among(client, &[entry]).await?)
             .help("or give the other sender's number; --sender own means yourself")
+            .exit(Exit::Usage))
+    }
+
+    /// Fails if the operator is named, and has loaded `entry` and another leg under one ID. Its name finds only the first.
+    async fn check_sole_leg(&self, client: &Client, entry: &Entry) -> Result {
+        let Some(loaded) = entry.transfer().filter(|_| entry.loaded_at.is_some()) else {
+            return Ok(());
+        };
+        if self.exact(client).await? != Some(Sender::Operator) {
+            return Ok(());
+        }
+        let found = client.transfers_in_use(None, &[loaded.id]).await?;
+        let is_other_leg = |it: &&Entry| {
+            it.loaded_at.is_some() && it.transfer().is_some_and(|it| it.debit != loaded.debit)
+        };
+        let mut legs = vec![entry];
+        legs.extend(found.entries.iter().filter(is_other_leg));
+        if legs.len() == 1 {
+            return Ok(());
+        }
+        let error = format!("several transfers were loaded with the ID {}", loaded.id);
+        Err(Error::new(error)
+            .help(choose_among(client, &legs).await?)
             .exit(Exit::Usage))
     }
 
@@ -339,8 +369,8 @@ impl Sending {
         id: Uuid,
         sender: &SenderFilter,
     ) -> Result<Option<Transfer>> {
-        let sender = sender.exact(client).await?;
-        let found = client.find_transfers(sender, &[id]).await?;
+        let named = sender.exact(client).await?;
+        let found = client.find_transfers(named, &[id]).await?;
         let old = found.entries.iter().rev();
         for entry in old.filter(|it| it.time <= found.window_start) {
             let (Some(hold), Some(placed)) = (client.hold(entry.position).await?, entry.transfer())
@@ -357,13 +387,17 @@ impl Sending {
                     let error =
                         format!("the hold {id} is older than the ID window, so name its sender");
                     return Err(Error::new(error)
-                        .help(choose_among(&[entry]))
+                        .help(choose_among(client, &[entry]).await?)
                         .exit(Exit::Usage));
                 }
                 HoldState::Posted => "been posted",
                 HoldState::Voided => "been voided",
                 HoldState::Expired => "expired",
             };
+            // The hold that is meant may be another sender's, and open.
+            sender
+                .check_sole(client, entry, found.window_start, &self.cluster)
+                .await?;
             let position = entry.position;
             return Err(
                 Error::new(format!("the hold {id} at position {position} has {fate}"))
@@ -567,13 +601,13 @@ async fn find_hold(
     }
     match holds[..] {
         [entry] => {
-            sender.check_sole(entry, found.window_start, cluster)?;
+            sender.check_sole(client, entry, found.window_start, cluster).await?;
             let hold = entry.transfer().expect("a hold is a transfer");
             check_closes_no_other(client, entry, hold).await?;
             Ok(hold.clone())
         }
         [_, _, ..] => Err(Error::new(format!("{} senders have placed a hold with the ID {id}", holds.len()))
-            .help(choose_among(&holds))
+            .help(choose_among(client, &holds).await?)
             .exit(Exit::Usage)),
         [] if !found.not_in_window.is_empty() => {
             Err(Error::new(format!("there is no hold {id} in the ID window"))
@@ -596,20 +630,24 @@ async fn find_hold(
 }
 
 /// Advice that lists the transfers of several senders that have one ID.
-pub fn choose_among(entries: &[&Entry]) -> String {
+pub async fn choose_among(client: &Client, entries: &[&Entry]) -> Result<String> {
     let mut text = "choose one:".to_owned();
     for (entry, transfer) in entries.iter().filter_map(|it| Some((it, it.transfer()?))) {
-        let sender = entry.sender_bank.map(|bank| bank.to_string());
+        let sender = match entry.sender_bank {
+            Some(bank) => bank.to_string(),
+            None if entry.loaded_at.is_none() => "operator".to_owned(),
+            // The operator has sent every loaded leg, so only the debited bank tells them apart.
+            None => match client.account(transfer.debit).await? {
+                Some(account) => account.account.bank.to_string(),
+                None => format!("<the bank of account {}>", transfer.debit),
+            },
+        };
         text += &format!(
-            "\n  --sender {} for {} from {} to {}, at position {}",
-            sender.as_deref().unwrap_or("operator"),
-            transfer.amount,
-            transfer.debit,
-            transfer.credit,
-            entry.position
+            "\n  --sender {sender} for {} from {} to {}, at position {}",
+            transfer.amount, transfer.debit, transfer.credit, entry.position
         );
     }
-    text
+    Ok(text)
 }
 
 /// The error for a transfer whose ID belongs to a different one.
@@ -658,10 +696,14 @@ fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpe
         return id_conflict(*id);
     }
     if result.outcome == Outcome::InDoubt {
-        return Error::new(format!("the ID {id} was used at position {position}, before the ID window, so the ledger cannot say whether it would pay this transfer"))
+        let error = Error::new(format!("the ID {id} was used at position {position}, before the ID window, so the ledger cannot say whether it would pay this transfer"))
             .help("nothing was sent, and this is no refusal: do not pay under a new ID")
             .help(format!("ask again with its first date, as --original-date or --created-at; `mendlog lookup {id}` shows it"))
             .exit(Exit::NoAnswer);
+        return match transfer.kind.hold_id() {
+            Some(hold) => error.help(format!("if a later hold has the ID {hold}, this has not closed it: run this again with a new --id")),
+            None => error,
+        };
     }
     // No `created_at` helps an ID whose own date is too far ahead.
     if result.outcome == Outcome::TooManyUndatedIds && id.get_version_num() == 7 {

@@ -30,7 +30,7 @@ pub enum Error {
     IdConflict(Receipt),
     /// The transfer's date is outside the ID window (the recent history in which IDs are
     /// remembered), and it has never run. Send it again with a new ID and date.
-    #[error("the transfer's date is outside the ID window, and it has never run (logged at position {})", .0.position)]
+    #[error("the transfer's date is outside the ID window, and it has never run (logged at position {}); if it is a post, void its hold before you pay in another way", .0.position)]
     TooOld(Receipt),
     /// The write may have run, or may still run. Either no answer came, or the write's ID was
     /// already used or too old, and no replica could say what became of it. Do not resend the write with

@@ -50,8 +50,8 @@ pub enum FirstUse {
     /// left the ID window. Logging it does that, if its sender has room for an undated ID.
     Provisional,
     /// The entry at this position has used the ID, with this outcome, but the ledger could still accept this
-    /// transfer. It has forgotten that entry, or this is a post whose hold is open. The transfer must not be sent,
-    /// and its sender must not pay in another way.
+    /// transfer. It has forgotten that entry, or this is a post whose hold is open, or it may be meant for a later
+    /// hold than that entry closed. The transfer must not be sent, and its sender must not pay in another way.
     InDoubt(Position, Outcome),
     /// The transfer got [`Outcome::IdUnverifiable`], and no payment of it was found.
     Unverifiable,

@@ -69,7 +69,7 @@ class TooOld(Error):
     """The transfer's date is outside the ID window, and it has never run. Send it again with a new ID and date."""
 
     def __init__(self, id: str) -> None:
-        super().__init__(f"transfer {id} is dated outside the ID window, and has never run")
+        super().__init__(f"transfer {id} is dated outside the ID window, and has never run; if it is a post, void its hold before you pay in another way")
         self.id = id
 
 

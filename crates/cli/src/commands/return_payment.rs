@@ -184,7 +184,8 @@ async fn find_payment(client: &Client, id: Uuid, args: &Args) -> Result<u64> {
         [payment] => {
             let cluster = &args.sending.cluster;
             args.sender
-                .check_sole(payment, found.window_start, cluster)?;
+                .check_sole(client, payment, found.window_start, cluster)
+                .await?;
             check_used_once(client, id, payment).await?;
             Ok(payment.position)
         }
@@ -196,7 +197,7 @@ async fn find_payment(client: &Client, id: Uuid, args: &Args) -> Result<u64> {
         _ => Err(Error::new(format!(
             "several senders have made a payment with the ID {id}"
         ))
-        .help(choose_among(&payments))
+        .help(choose_among(client, &payments).await?)
         .exit(Exit::Usage)),
     }
 }

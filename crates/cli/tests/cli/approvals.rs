@@ -67,7 +67,7 @@ async fn each_covered_command_needs_two_names_and_the_log_gives_both() {
     fs::write(cluster.root().join("a.csv"), "from,to,amount\n1,2,10\n").unwrap();
     let import = "import a.csv --name a";
     let position = propose(&cluster, "approval lift");
-    run_as(&cluster, ALICE, import).assert_fails(3, "two-person rule");
+    run_as(&cluster, ALICE, import).assert_fails(2, "two-person rule");
     run_as(&cluster, "bank-1", "pay --from 1 --to 2 --amount 100").assert_ok();
     run_as(&cluster, ALICE, "account freeze 3").assert_ok();
     run_as(&cluster, ALICE, "account unfreeze 3 --propose").assert_fails(2, "no second person");

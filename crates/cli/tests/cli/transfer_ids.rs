@@ -5,6 +5,7 @@
 
 mod archive_down;
 mod histories;
+mod later_holds;
 mod level_6;
 mod once;
 mod relayed;

@@ -164,7 +164,8 @@ async fn connect(args: &Args) -> Result<(u64, Client)> {
         return Err(
             Error::new("an operator cannot import while the two-person rule is in force")
                 .help("import with the bank's certificate, or first run `mendlog approval lift`")
-                .exit(Exit::Refused),
+                .help("nothing was sent, and this is no refusal: an earlier run may have paid these lines")
+                .exit(Exit::Usage),
         );
     }
     Ok((incarnation, client))

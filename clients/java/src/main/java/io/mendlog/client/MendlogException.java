@@ -100,7 +100,7 @@ public abstract sealed class MendlogException extends RuntimeException {
           "the transfer's date is outside the ID window, and it has never run (logged at"
               + " position "
               + receipt.position()
-              + ")");
+              + "); if it is a post, void its hold before you pay in another way");
     }
   }
 
