@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
@@ -72,11 +72,7 @@ impl LocalCluster {
 
     /// Makes the cluster use TLS, with the files that `mendlog certs` has put in `certs`.
     pub fn use_tls(&mut self, certs: PathBuf) -> Result {
-        self.options.tls = Some(Tls::from_files(
-            certs.join("ca.pem"),
-            certs.join("operator.pem"),
-            certs.join("operator.key"),
-        )?);
+        self.options.tls = Some(tls_of(&certs, "operator")?);
         for replica in &mut self.replicas {
             *replica = Replica::new(replica.address(), &self.options)?;
         }
@@ -177,6 +173,28 @@ impl LocalCluster {
                 return Err(Error::new(why).help("or give --data another directory"));
             }
         }
+    }
+
+    /// Waits until every replica shows its role to callers who are not the operator. A replica hides it from them
+    /// until it has heard that its denials are up to date, which can be a gossip period after it begins to serve.
+    pub async fn until_banks_see_roles(&self) -> Result {
+        let Some(certs) = &self.certs else {
+            return Ok(());
+        };
+        let options = Options {
+            tls: Some(tls_of(certs, "monitor")?),
+            ..self.options.clone()
+        };
+        let began = Instant::now();
+        for replica in &self.replicas {
+            let replica = Replica::new(replica.address(), &options)?;
+            // An error ends the wait, since the user may have denied this certificate.
+            let is_hidden = |it: GetStatusResponse| it.role == Role::ROLE_RECOVERING;
+            while began.elapsed() < WAIT_PATIENCE && replica.status().await.is_ok_and(is_hidden) {
+                tokio::time::sleep(POLL_PERIOD).await;
+            }
+        }
+        Ok(())
     }
 
     /// Starts one replica's process.
@@ -421,6 +439,15 @@ impl LocalCluster {
             .fold(error, Error::help)
             .help(format!("its log is {}", self.log(replica).display()))
     }
+}
+
+/// The TLS settings of a client whose certificate is in the directory `certs`.
+fn tls_of(certs: &Path, holder: &str) -> Result<Tls> {
+    Ok(Tls::from_files(
+        certs.join("ca.pem"),
+        certs.join(format!("{holder}.pem")),
+        certs.join(format!("{holder}.key")),
+    )?)
 }
 
 /// Ends any wait for a leap of the clocks. Local replicas share the user's own clock, so there is

@@ -227,6 +227,7 @@ impl Args {
 
 async fn serve(args: &Args, cluster: &mut LocalCluster) -> Result {
     cluster.start_all().await?;
+    cluster.until_banks_see_roles().await?;
     print(welcome(args, cluster))?;
     loop {
         let Ok(replica) = tokio::time::timeout(ACCEPT_TIME_PERIOD, cluster.next_exit()).await
