@@ -25,4 +25,4 @@ Enough of that cluster's own disks lift the doubt, since one of them would have 
 the cluster is destroyed and the stores return. In one, the operator opened it meanwhile. The stores hold the same bytes in both, so no plan can tell them apart.
 
 To refuse in both would be the second option above. To keep the ledger closed while every store is silent would stop payments, after a disaster, for a fault that otherwise never does, and an existing test promises the opposite.
-So that undo goes ahead. At level 7 it is still safe for the banks, since every transfer waits after any undo until its bank has cancelled its failures.
+So that undo goes ahead ([S691](bugs/S691.md)). At level 7 it is still safe for the banks, since every transfer waits after any undo until its bank has cancelled its failures.

@@ -1,6 +1,6 @@
 # K207: `import` reported as paid a line that repeated a payment under a later date
 
-**Status:** fixed
+**Status:** open, for a file with no name whose IDs have changed
 
 **Found by** a model that compared the manual with the journal.
 
@@ -20,3 +20,5 @@ The same report had two more items, which stay as they are. In each, two histori
 Only a name tells the first pair apart. Demanding one was rejected: it would break every program that imports files with IDs, as the manual allows, and each name costs an undated ID for ever. A program that makes new IDs for a retry is as likely to make a new name.
 
 **Tests.** `a_line_that_repeats_a_named_payment_under_a_later_date_is_not_called_paid`.
+`known_bug_k207_a_file_with_no_name_is_not_paid_again_under_new_ids` shows the first pair, which a demand for a name would end.
+The second pair can have no such test: the file and the name are the same in both histories, and a repeat of an unchanged file must not pay.

@@ -1,6 +1,6 @@
 # K45: clients believe a replica's certificate after it is denied
 
-**Status:** a limit of the design
+**Status:** open, for the project's own clients
 
 **Found by** a review of the known limits, by a model.
 
@@ -15,3 +15,6 @@ that was outside a view exit as removed. They now take no roster, address or con
 **Why the rest stays.** See [the two histories](../limits-of-knowledge.md#a-replicas-stolen-certificate). A short life bounds the harm, and `docs/keys.md` has the steps.
 
 **Test.** `a_stolen_certificate_is_of_no_use_once_it_has_expired_and_renewals_need_no_restart`
+
+**What could be fixed.** The two histories are about a new client that has reached nobody else. One that has reached the cluster since the denial could know of it, and any of our clients could be given a deny list. Neither has been attempted.
+`known_bug_k45_a_client_that_has_reached_the_cluster_distrusts_a_denied_replica` shows the first.

@@ -32,5 +32,6 @@
 
 **Tests.** `an_import_of_posts_reports_what_any_other_sender_of_them_got`, `a_post_that_another_sender_paid_before_the_window_is_reported_as_paid`, and `clients/conformance/finality.py`.
 
-**Cost.** One more read for each request that has posts or voids. For a derived ID that only the payee's bank has sent, or only the payer's if the payee imports, the search stops at the ID window, since one bank cannot read another's markers. An older post is then sent, which is safe, because a hold closes once and [a refused post frees nobody](U13.md). If it had been paid, it gets "the hold is not open".
-If the payee and then the payer have run a file of posts, the operator's run of it stops with exit code 2, because the payer has claimed the file.
+**Cost.** One more read for each request that has posts or voids. For a derived ID that only the payee's bank has sent, or only the payer's if the payee imports, the search stops at the ID window, since one bank cannot read another's markers. An older post is then sent, which is safe, because a hold closes once and [a refused post frees nobody](U13.md). If it had been paid, it was expected to get "the hold is not open".
+That did not show at level 5 or 6, whose index keeps a derived ID for good: `an_import_finds_the_other_banks_post_after_the_id_window`. It can apply only to an ID that an earlier level forgot, which was not tried.
+If the payee and then the payer have run a file of posts, the operator's run of it stops with exit code 2, because the payer has claimed the file ([S694](S694.md)).

@@ -27,4 +27,6 @@ PostgreSQL does not quote a trailing space by itself, so the recipe has `FORCE_Q
 
 It also ignores what no file can give: the attachment, the link, the timeout, `firm` and the terms. A hold or a return matches a loaded payment. `a_loaded_transfer_is_the_same_whatever_its_file_could_not_give` tests that.
 
+`an_import_repeats_a_loaded_payment_whose_reference_has_spaces_around_it` shows that through the commands.
+
 Test: `a_quoted_reference_is_kept_as_it_is_and_its_derived_id_is_that_of_the_trimmed_one`.

@@ -89,10 +89,15 @@ async fn allow(replica: &Replica, record: &Path) -> Result<Progress> {
     if status.member >= status.replicas {
         return Ok(Progress::Bystander);
     }
+    // Only the minimal status lists no member.
+    if status.members.is_empty() {
+        let error = format!("{address} shows its full status only to an operator");
+        return Err(Error::new(error).help("use the operator's certificate"));
+    }
     let member = ReplicaId(status.member.try_into()?);
     let machine: MachineId = status.machine.parse().map_err(|_| {
         Error::new(format!("{address} shows no machine ID"))
-            .help("use the operator's certificate; a replica with no founding file needs `mendlog format`")
+            .help("a replica with no founding file needs `mendlog format`")
     })?;
     if founders::claim(record, member, machine)? != machine {
         return Err(Error::new(format!(

@@ -679,3 +679,13 @@ fn each_pod_gets_its_own_key_and_no_other() {
         assert_eq!(secret.matches(".key:").count(), 1);
     }
 }
+
+/// Bug K209.
+#[tokio::test]
+async fn found_with_a_banks_certificate_blames_the_certificate() {
+    let mut site = Site::local(3);
+    site.start([0]);
+    let tls = "--tls-cert c/certs/bank-1.pem --tls-key c/certs/bank-1.key";
+    let ran = site.run(&format!("found --wait 1m {tls}"));
+    ran.assert_fails(1, "only to an operator");
+}

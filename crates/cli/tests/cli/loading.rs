@@ -557,3 +557,20 @@ async fn the_post_of_a_long_loaded_hold_can_be_repeated_after_the_id_window() {
     let said = cluster.run(&format!("post {hold} --id {post}")).assert_ok();
     assert!(said.contains("already posted 5"), "{said}");
 }
+
+/// Bug U31.
+#[tokio::test]
+async fn an_import_repeats_a_loaded_payment_whose_reference_has_spaces_around_it() {
+    let cluster = Cluster::of(1).await;
+    let accounts = "id,bank,currency,overdraft_limit\n1,1,GBP,100\n2,2,GBP,0\n";
+    write(&cluster, "accounts.csv", accounts);
+    let line = format!("{},1,2,5,2024-01-15 00:00:00+00,\" Invoice 88 \"", id(0));
+    let file = format!("id,from,to,amount,created_at,reference\n{line}\n");
+    write(&cluster, "transfers.csv", file);
+    cluster.run("load accounts.csv transfers.csv").assert_ok();
+    cluster.run("open").assert_ok();
+
+    let said = cluster.run("import transfers.csv").assert_ok();
+
+    assert!(said.contains("1 accepted earlier"), "{said}");
+}

@@ -7,12 +7,8 @@ use mendlog_client::{AccountId, Client};
 use crate::cluster::{Cluster, NAME, eventually, host};
 use crate::members::operate;
 
-#[tokio::test]
-async fn a_stolen_certificate_is_of_no_use_once_it_has_expired_and_renewals_need_no_restart() {
-    let cluster = Cluster::secure(1).await;
-    let mut impostor = Cluster::certified(1);
-    cluster.certs("--dir certs --issue replica-0 --valid-for 20s");
-    let expiry = tokio::time::Instant::now() + std::time::Duration::from_secs(22);
+/// Gives `impostor` the certificates of the only replica of `cluster`, and of its operator.
+fn lend_certificates(cluster: &Cluster, impostor: &mut Cluster) {
     for holder in ["certs/replica-0", "certs/operator"] {
         for (from, to) in cluster
             .files_of(holder)
@@ -23,6 +19,15 @@ async fn a_stolen_certificate_is_of_no_use_once_it_has_expired_and_renewals_need
         }
     }
     impostor.options = cluster.options.clone();
+}
+
+#[tokio::test]
+async fn a_stolen_certificate_is_of_no_use_once_it_has_expired_and_renewals_need_no_restart() {
+    let cluster = Cluster::secure(1).await;
+    let mut impostor = Cluster::certified(1);
+    cluster.certs("--dir certs --issue replica-0 --valid-for 20s");
+    let expiry = tokio::time::Instant::now() + std::time::Duration::from_secs(22);
+    lend_certificates(&cluster, &mut impostor);
     impostor.start([0]).settle().await;
     let bank =
         |at: &Cluster| Client::new([at.address(0)], cluster.options_of("certs/bank-1")).unwrap();
@@ -66,5 +71,28 @@ async fn the_status_says_that_a_renewal_has_dropped_a_host() {
     assert_ne!(
         operate(&cluster, "status --wait --deadline 2s").code,
         Some(0)
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the client believes a denied certificate")]
+async fn known_bug_k45_a_client_that_has_reached_the_cluster_distrusts_a_denied_replica() {
+    let mut cluster = Cluster::secure(1).await;
+    let mut impostor = Cluster::certified(1);
+    lend_certificates(&cluster, &mut impostor);
+    let stolen = crate::denied_replicas::serial_of(&cluster, 0);
+    cluster.certs("--dir certs --issue replica-0");
+    cluster.stop([0]).start([0]).settle().await;
+    operate(&cluster, &format!("access deny {stolen}")).assert_ok();
+    let addresses = [cluster.address(0), impostor.address(0)];
+    let bank = Client::new(addresses, cluster.options_of("certs/bank-1")).unwrap();
+    assert!(bank.account(AccountId(1)).await.unwrap().is_some());
+
+    cluster.kill([0]);
+    impostor.start([0]).settle().await;
+
+    assert!(
+        bank.account(AccountId(1)).await.is_err(),
+        "the client believes a denied certificate"
     );
 }

@@ -143,7 +143,8 @@ async fn a_check_names_an_object_that_gives_a_read_error() {
     std::os::unix::fs::symlink(&path, &path).unwrap();
 
     let verify = format!("archive verify {}", flag(&cluster, "later"));
-    let report = cluster.run(&verify).assert_fails(1, "there is damage");
+    let report = cluster.run(&verify).assert_fails(1, "cannot be read");
+    assert!(report.stdout.contains("NOT READ"), "{report:?}");
     let name = path.file_name().unwrap().to_str().unwrap();
     assert!(report.stdout.contains(name), "{report:?}");
 }

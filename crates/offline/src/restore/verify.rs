@@ -226,8 +226,8 @@ impl ArchiveCheck {
         let listed_end = listed_end
             .max(self.epochs.marked_end())
             .max(self.planned_end()?);
-        if listed_end > end.blocks {
-            checked.note(self.read_objects_at(end.blocks))?;
+        // If the store will not give the next object, nothing shows that any block is missing.
+        if listed_end > end.blocks && checked.note(self.read_objects_at(end.blocks))?.is_some() {
             let first = Address::Log(end.blocks);
             checked.add_missing(MissingBlocks {
                 first,
@@ -237,13 +237,18 @@ impl ArchiveCheck {
         Ok((checked, end))
     }
 
-    /// How many blocks the restore that began the incarnation put in these buckets, or relied on there.
-    fn planned_end(&self) -> Result<u64, RestoreError> {
+    /// The plan that began the incarnation, if these buckets have it.
+    fn plan(&self) -> Result<Option<Plan>, RestoreError> {
         let sources = Sources {
             buckets: self.buckets.clone(),
             ..Sources::default()
         };
-        match Plan::read(&sources, self.founding, self.source.store().geometry())? {
+        Plan::read(&sources, self.founding, self.source.store().geometry())
+    }
+
+    /// How many blocks the restore that began the incarnation put in these buckets, or relied on there.
+    fn planned_end(&self) -> Result<u64, RestoreError> {
+        match self.plan()? {
             // A restore uploads its blocks before its plan. After a recovery the replicas upload them.
             Some(plan) if !plan.is_in_place() && plan.report.is_some() => Ok(plan.head().blocks),
             _ => Ok(0),
@@ -272,8 +277,15 @@ impl ArchiveCheck {
             gone: Vec::new(),
             compares_old_history: false,
         };
+        // After a recovery, the kept log is only under the parent's prefix until the replicas have uploaded it.
+        let followed = self.follow_tail(host)?.0.end();
+        let recovery = self.plan()?.filter(Plan::is_in_place);
+        let kept = recovery.map_or(Head::GENESIS, |it| it.kept);
         let log = KeptLog {
-            head: self.follow_tail(host)?.0.end(),
+            head: match followed.blocks < kept.blocks {
+                true => kept,
+                false => followed,
+            },
             ..KeptLog::default()
         };
         let review =

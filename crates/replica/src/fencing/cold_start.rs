@@ -210,7 +210,8 @@ pub(super) fn old_disks_wait(start: Head, answers: &[&Answers], finders: Vec<Mem
     let doubt = format!(
         "{store} was found to hold entries that the disks lack, and the disks end at position {position}; if they \
          are old copies, stop every replica, and start on the current disks, or keep those entries with `mendlog recover` or \
-         `mendlog restore`; only if a copy of the cluster wrote them, stop the copy and every replica"
+         `mendlog restore`; only if a copy of the cluster wrote them, or a cluster that a restore replaced uploaded them \
+         late, stop that cluster and every replica"
     );
     wait(WaitKind::OldDisks, &start.hash.to_string(), doubt)
 }

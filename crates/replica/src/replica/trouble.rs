@@ -185,8 +185,11 @@ impl Replica {
             clocks.expiry_warning(&self.cx, reachable, logged, deadline)
         });
         let disks = self.support.cluster.slow_disks().notice(&self.cx);
+        // A restored ledger may replay a load that ended long before its `Restored` entry.
+        let applied_incarnation = state_machine.map(|it| it.stats().incarnation);
+        let is_replaying = applied_incarnation != self.cx.founding.map(|it| it.incarnation);
         let notices = [
-            loading,
+            loading.filter(|_| !is_replaying),
             self.support.apply.split().notice(),
             disks,
             clocks,

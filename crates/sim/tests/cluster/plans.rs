@@ -6,7 +6,7 @@ use mendlog_offline::restore::{
     Applied, Destination, History, Plan, RestoreError, SealError, Sequential, Settings, Sources,
     Survey,
 };
-use mendlog_replica::{Event, Founding, StopReason};
+use mendlog_replica::{Event, Founding, StopReason, WaitKind};
 use mendlog_sim::{
     Cluster, Coverage, CrashKind, Mark, Setup, Trace, seconds, simulate_plans, transfer,
 };
@@ -285,8 +285,8 @@ fn a_store_that_only_the_anchors_name_must_be_read_or_declared_gone() {
     assert_eq!(plan.report().census.unread_stores, [other.name()]);
 }
 
-#[test]
-fn a_restored_ledger_stays_closed_until_a_token_gives_up_what_a_store_has_turned_up() {
+/// A restored cluster whose store gets the old cluster's last upload only after `meanwhile` has run.
+fn with_a_late_upload(meanwhile: impl FnOnce(&mut Cluster)) -> Cluster {
     let mut cluster = stopped(3, 1, false);
     let before = cluster
         .start(0..3)
@@ -306,8 +306,28 @@ fn a_restored_ledger_stays_closed_until_a_token_gives_up_what_a_store_has_turned
     (cluster.carry_out_restore(&plan, &sources, 0..3, History::Recent)).unwrap();
     cluster.accept_restore(&plan, mendlog_sim::replicas(0..3), &[]);
     cluster.start(0..3).run_for(seconds(10));
-
+    meanwhile(&mut cluster);
     store.with_objects(|it| it.extend(late));
+    cluster
+}
+
+/// Bug K209.
+#[test]
+fn a_halt_after_a_replaced_clusters_late_upload_names_that_cause() {
+    let mut cluster = with_a_late_upload(|cluster| {
+        cluster.open_checked("").unwrap();
+        cluster.assert_archived().crash(0..3);
+    });
+
+    cluster.start(0..3).assert_waits(WaitKind::OldDisks);
+
+    let (_, wait) = cluster.find_wait(WaitKind::OldDisks).unwrap();
+    assert!(wait.doubt.contains("uploaded them late"), "{}", wait.doubt);
+}
+
+#[test]
+fn a_restored_ledger_stays_closed_until_a_token_gives_up_what_a_store_has_turned_up() {
+    let mut cluster = with_a_late_upload(|_| {});
 
     let refusal = cluster.open_checked("").unwrap_err();
     assert!(cluster.open_checked(&"0".repeat(32)).is_err());

@@ -1,7 +1,9 @@
 //! Tests of the refusals that a restore cuts off and logs again.
 
 use mendlog_base::Position;
-use mendlog_ledger::{Control, Limit, Operation, Outcome, SetLimit, Transfer, TransferId};
+use mendlog_ledger::{
+    Annex, Control, Limit, Operation, Outcome, Request, SetLimit, Transfer, TransferId,
+};
 use mendlog_offline::restore::{Caution, Plan, Sequential, Settings, Target};
 use mendlog_sim::{Cluster, Setup, seconds, transfer};
 
@@ -239,4 +241,37 @@ fn a_kept_refusal_whose_id_the_older_window_still_has_is_a_duplicate_and_is_neve
     assert!(matches!(retried, Outcome::DuplicateId | Outcome::TooOld));
     assert_eq!(cluster.balance(9), 0);
     cluster.assert_guarantees_hold();
+}
+
+#[test]
+#[should_panic(expected = "the plan has no room for some refusals")]
+fn known_bug_s696_a_plan_keeps_every_refusal_that_it_cuts_off() {
+    const REQUESTS: usize = 60;
+    const TRANSFERS: usize = 100;
+    let setup = Setup {
+        buckets: 1,
+        ..Setup::of(1)
+    };
+    let mut cluster = Cluster::with(setup);
+    let kept = cluster.commit(transfer(1, 2, 1)).position;
+    // The longest attachments fill the plan with the fewest transfers.
+    let attachment = [7; 4096];
+    for _ in 0..REQUESTS {
+        let plain = cluster.request_all([Operation::Transfer(transfer(1, 9, 5)); TRANSFERS]);
+        let annexes = [Annex::new("", &attachment); TRANSFERS];
+        let operations = Vec::from_iter(plain.operations());
+        let request = Request::with_annexes(plain.id(), &operations, annexes).unwrap();
+        let outcomes = cluster.write(&request).outcomes;
+        assert!(outcomes.iter().all(|it| it.is_final_refusal()));
+    }
+    cluster.assert_archived().destroy_all_disks();
+
+    let plan = Plan::new(&cluster.restore_sources([]), &to(kept), &Sequential).unwrap();
+
+    let is_full = |it| matches!(it, &Caution::TooManyRefusals(_));
+    assert!(
+        !plan.report().cautions.iter().any(is_full),
+        "the plan has no room for some refusals"
+    );
+    assert_eq!(plan.kept_refusals(), REQUESTS * TRANSFERS);
 }

@@ -145,3 +145,23 @@ fn an_undo_is_refused_if_the_later_cluster_could_have_been_opened_on_other_store
     let later = Some(plan.founding.incarnation);
     assert_eq!(objector(&cluster.restore_sources([])), later);
 }
+
+#[test]
+#[should_panic(expected = "the undo of an opened ledger goes ahead")]
+fn known_bug_s691_an_undo_is_refused_although_the_ledger_was_opened_without_its_stores() {
+    let (mut cluster, plan) = restored(1);
+    cluster.assert_archived().run_for(seconds(5));
+    cluster.bucket(0).service().outage = Some(mendlog_archive::OutageCause::Unreachable);
+    let refusal = cluster.open_checked("").unwrap_err();
+    let (_, token) = refusal.split_once("--confirm ").unwrap();
+    cluster.open_checked(&token[..32]).unwrap();
+    cluster.commit(transfer(1, 2, 7));
+    cluster.destroy_all_disks();
+    cluster.bucket(0).service().outage = None;
+
+    assert_eq!(
+        objector(&cluster.restore_sources([])),
+        Some(plan.founding.incarnation),
+        "the undo of an opened ledger goes ahead"
+    );
+}

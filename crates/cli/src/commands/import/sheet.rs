@@ -58,6 +58,12 @@ impl Sheet {
     /// Reads a file. Its header says whether it holds accounts or transfers. `name` is used to
     /// derive IDs for transfers that have none.
     pub fn read(bytes: &[u8], name: Option<&str>) -> Result<Self> {
+        // Every file of a script whose variable is unset would share this name, and a later one would be called paid.
+        if name == Some("") {
+            return Err(malformed("nothing was imported, because --name is empty")
+                .help("if an earlier release began this file under an empty name, finish it with that release, since a new name would pay its lines again")
+                .help("otherwise name this import, as in --name payroll-2027-01"));
+        }
         let text = text_of(bytes)?;
         let (header, records) = FORM.open(&text)?;
         if header.columns == ACCOUNT_COLUMNS {

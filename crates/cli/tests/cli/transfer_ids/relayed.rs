@@ -225,3 +225,62 @@ async fn a_forgotten_refusal_is_in_doubt_until_it_is_asked_about_with_its_first_
     run_as(&cluster, "bank-1", &named).assert_fails(3, "refused");
     assert_eq!(balance(&cluster, 2).await, 70);
 }
+
+/// Places a hold, and returns a file that posts it under a derived ID.
+async fn file_of_a_post(cluster: &Cluster) -> String {
+    let held = hold(1, 2, 5);
+    banks(cluster)[0].pay(held.clone()).await.unwrap();
+    format!("from,to,amount,kind,hold_id\n1,2,5,post,{}\n", held.id)
+}
+
+#[tokio::test]
+async fn an_import_finds_the_other_banks_post_after_the_id_window() {
+    let cluster = at_level(6).await;
+    let file = file_of_a_post(&cluster).await;
+    import(&cluster, "bank-2", "--name may", &file).assert_ok();
+    forget(&cluster).await;
+
+    let ran = import(&cluster, "bank-1", "--name may", &file);
+
+    assert_eq!(balance(&cluster, 2).await, 5);
+    assert!(ran.assert_ok().contains("1 accepted earlier"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "a paid post is said not to have run")]
+async fn known_bug_s694_the_operator_repeats_a_file_of_posts_that_both_banks_have_run() {
+    let cluster = at_level(6).await;
+    let file = file_of_a_post(&cluster).await;
+    for bank in ["bank-2", "bank-1"] {
+        import(&cluster, bank, "--name may", &file).assert_ok();
+    }
+
+    let ran = import(&cluster, "operator", "--name may", &file);
+
+    assert!(
+        !ran.stderr.contains("it had not run"),
+        "a paid post is said not to have run: {ran:?}"
+    );
+    assert!(ran.assert_ok().contains("1 accepted earlier"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the file is paid twice")]
+async fn known_bug_k207_a_file_with_no_name_is_not_paid_again_under_new_ids() {
+    let cluster = at_level(6).await;
+    for _ in 0..2 {
+        let id = new_transfer_id();
+        let file = format!("id,from,to,amount,reference\n{id},1,2,5,Invoice 88\n");
+        import(&cluster, "bank-1", "", &file);
+    }
+    assert!(balance(&cluster, 2).await < 10, "the file is paid twice");
+}
+
+/// Bug S698.
+#[tokio::test]
+async fn an_import_refuses_an_empty_name() {
+    let cluster = at_level(6).await;
+    let ran = import(&cluster, "bank-1", "--name=", "from,to,amount\n1,2,5\n");
+    ran.assert_fails(2, "--name is empty");
+    assert_eq!(balance(&cluster, 2).await, 0);
+}

@@ -418,3 +418,47 @@ fn a_refusal_is_not_replaced_by_a_payment_under_a_later_date() {
         }
     });
 }
+
+impl Round<'_> {
+    /// Retries the last write, without the oracle, which allows the two changes below.
+    fn assert_retry_gets_its_first_answer(&self) {
+        let write = self.writes.last().unwrap();
+        let told = self.ask(&write.request, &write.stage);
+        assert_eq!(told, write.told, "the retry names another use");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the retry names another use")]
+fn known_bug_s692_a_retry_gets_its_first_answer_after_an_account_is_opened() {
+    at_level(Level::NEWEST, |round| {
+        // Account 100 will be the payer's.
+        let early = round.named_now(transfer(1, 100, 99));
+        round.send(OPERATOR, early, AccountNotFound);
+        round.move_window(0);
+        round.send(
+            OPERATOR,
+            round.named_now(transfer(1, 1, 99)),
+            AccountNotFound,
+        );
+        round.send(OPERATOR, round.named_now(transfer(1, 100, 98)), DuplicateId);
+        round.move_window(0);
+        round.operate(account(100));
+        round.assert_retry_gets_its_first_answer();
+    });
+}
+
+#[test]
+#[should_panic(expected = "the retry names another use")]
+fn known_bug_s692_a_retry_gets_its_first_answer_behind_an_entry_that_was_too_old() {
+    at_level(Level::NEWEST, |round| {
+        round.send(PAYER, round.named_now(transfer(1, 1, 99)), AccountNotFound);
+        round.move_window(0);
+        let mut ahead = round.named_now(transfer(1, 1, 2));
+        ahead.created_at = ahead.created_at.map(|it| it + Duration::from_secs(7200));
+        round.send(PAYER, ahead, TooOld);
+        round.send(PAYER, round.named_now(transfer(1, 1, 3)), DuplicateId);
+        round.move_window(0);
+        round.assert_retry_gets_its_first_answer();
+    });
+}
