@@ -28,3 +28,12 @@ Of the 55 scripts for the bugs in answers, restores and the books, 44 passed unc
 ## Seeds
 
 Of 300 fresh seeds from 7,100,000, with six replicas, one failed: [S607](../bugs/S607.md).
+
+## The upgrade from 0.6.0
+
+**`upgrade.sh` has not passed.** [Level 7](../level-7.md) has a run on two cores. Two more used a release build of 43e143f4, `CUTS=1`, 150,000 entries a second and 13 cores.
+In both, the cluster rolled forward, back and forward again, was raised, served after each of five power cuts, and turned 0.6.0 away. Neither reached the checker's verdicts.
+
+- In the first, the default 75 s of load ended before the upgrade did.
+- The second added `TLS=1 ARCHIVE=1 DURATION=160`, and was stopped while the checker made its last look-ups. The replicas then had about 500 runnable threads between them, most of them reading old history from the archive, and the machine's load reached 389.
+  The run had also met its cap of 14 GB, of which `bench` held 7. The run on two cores failed at the same step. Whether 0.6.0 does the same is not known, and is the next thing to try.
