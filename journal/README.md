@@ -207,3 +207,15 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [release-notes.md](release-notes.md) | The full notes of each release |
 | [go-client.md](go-client.md) | A thin client in Go |
 | [loading.md](loading.md) | Loading another system's history with its times |
+| [bank-shares.md](bank-shares.md) | A bank's share of holds, IDs, dates and disk |
+| [checkpoints-that-differ.md](checkpoints-that-differ.md) | Checkpoints that differ |
+| [every-store.md](every-store.md) | A cold start waits for every store |
+| [final-times.md](final-times.md) | When a time is final |
+| [gateways-after-a-restore.md](gateways-after-a-restore.md) | The gateways after a restore |
+| [level-7.md](level-7.md) | Moving to level 7 |
+| [one-verdict.md](one-verdict.md) | One verdict on every repeat |
+| [plans-at-size.md](plans-at-size.md) | Plans at the real size |
+| [relaying-the-verdict.md](relaying-the-verdict.md) | Relaying the verdict |
+| [restore-order.md](restore-order.md) | Making the ledger enforce the order of a bank's steps after a restore |
+| [undoing-an-opened-restore.md](undoing-an-opened-restore.md) | Knowing that a restore was opened |
+| [what-stays.md](what-stays.md) | The losses that stay, and the promises that 0.6.0 weakened |

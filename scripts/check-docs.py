@@ -34,14 +34,17 @@ BUG = re.compile(r"\b[A-H]\d{1,3}\b|journal/bugs\b")
 COMMIT = re.compile(r"(?<![\w+-])(?!ed25519\b)(?=[a-f]*\d)(?=\d*[a-f])[0-9a-f]{7,40}(?![\w+/-])")
 DATED_RUN = re.compile(r"journal/results/\d[\w.-]*")
 
+# No bug may go unlisted for lack of room, so this section counts against no budget.
+KNOWN_ISSUES = re.compile(r"^## Known issues\n.*?(?=^## )", flags=re.M | re.S)
+
 # The most words that each page may have, as `wc -w` counts them. When a page is full, cut repetition or move a corner
 # case to docs/reference.md, instead of compressing its sentences. Pages that are only for looking things up have none.
 WORD_BUDGETS: dict[str, int | None] = {
-    "README.md": 1499,
+    "README.md": 1200,
     "CHANGELOG.md": 3000,
     "docs/tutorial.md": 1900,
     "docs/guarantees.md": 1400,
-    "docs/limitations.md": 2300,
+    "docs/limitations.md": 2400,
     "docs/clients.md": 4500,
     "docs/import.md": 1200,
     "docs/bank-controls.md": 3000,
@@ -139,7 +142,7 @@ def overruns() -> Iterator[str]:
     """Yields a sentence for each page that is over its budget of words, or is missing from the budgets."""
     for page in sorted([ROOT / "README.md", ROOT / "CHANGELOG.md", *ROOT.glob("docs/**/*.md")]):
         name = page.relative_to(ROOT).as_posix()
-        words = len(page.read_text(encoding="utf-8").split())
+        words = len(KNOWN_ISSUES.sub("", page.read_text(encoding="utf-8")).split())
         if name not in WORD_BUDGETS:
             yield f"{name} has no budget of words in scripts/check-docs.py"
         elif (budget := WORD_BUDGETS[name]) is not None and words > budget:

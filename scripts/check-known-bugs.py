@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
 """Checks that the journal, the tests and the manual agree on which bugs are open. `make known-bugs` runs it.
 
-A bug is open if its page in journal/bugs/ says so. It must then have a line in docs/limitations.md, and a test that is
-marked as expected to fail with a stated reason. If that line is under "Lost payments and wrong answers", the bug must
-also have a line in the README's known issues. A fixed bug must have none of these, and nor must one whose page shows it
-to be a limit of the design.
+A bug is open if its page in journal/bugs/ says so. It must then have a line in docs/limitations.md, a line in the
+README's known issues, and a test that is marked as expected to fail with a stated reason. A fixed bug must have none
+of these, and nor must one whose page shows it to be a limit of the design.
 """
 
 import re
@@ -54,16 +53,12 @@ def problems():
             open_bugs.add(page.stem)
 
     listed = bugs_in((ROOT / "docs/limitations.md").read_text(encoding="utf-8"))
-    severe = bugs_in(section("docs/limitations.md", "Lost payments and wrong answers"))
     in_readme = bugs_in(section("README.md", "Known issues"))
 
-    for bug in sorted(severe - in_readme):
-        yield f"{bug} is a loss or a wrong answer, and is not in the README's known issues"
-    for bug in sorted(in_readme - severe):
-        yield f"{bug} is in the README's known issues, but docs/limitations.md does not call it a loss or a wrong answer"
+    yield from (f"{bug} is open, and is not in the README's known issues" for bug in sorted(open_bugs - in_readme))
     yield from (f"{bug} is open, and has no test that is expected to fail" for bug in sorted(open_bugs - tested))
     yield from (f"{bug} is open, and is not in docs/limitations.md" for bug in sorted(open_bugs - listed))
-    yield from (f"{bug} is a known issue, but journal/bugs/ does not call it open" for bug in sorted((tested | listed) - open_bugs))
+    yield from (f"{bug} is a known issue, but journal/bugs/ does not call it open" for bug in sorted((tested | listed | in_readme) - open_bugs))
 
 
 def main():

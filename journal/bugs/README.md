@@ -441,9 +441,9 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K27](K27.md) | An earlier release's `import`, or a false `--never-imported`, pays an altered line again | fixed |
 | [K28](K28.md) | A ledger that has not been raised pays an ID again | fixed |
 | [K29](K29.md) | The receipt of a payment that was given up verifies | fixed |
-| [K30](K30.md) | A refusal that a restore gave up no longer holds its ID | fixed |
+| [K30](K30.md) | A refusal that a restore gave up no longer holds its ID | open |
 | [K31](K31.md) | A restore undoes a denial in silence | fixed |
-| [K32](K32.md) | Clocks that are hours fast at a restart expire holds | fixed |
+| [K32](K32.md) | Clocks that are hours fast at a restart expire holds | open |
 | [K33](K33.md) | One running clone makes a read between distant sites stale | fixed |
 | [K35](K35.md) | A store that fills gets a hole, and is called damaged | fixed |
 | [K36](K36.md) | `archive verify` fails after `--branch` | fixed |
@@ -455,7 +455,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [K42](K42.md) | Just after a raise from level 3, an operator's transfer has no author | fixed |
 | [K43](K43.md) | Retired members' keys can sign a false receipt | fixed |
 | [K44](K44.md) | A copy from before level 4 holds a receipt key that is in use | fixed |
-| [K45](K45.md) | Clients believe a replica's certificate after it is denied | a limit of the design |
+| [K45](K45.md) | Clients believe a replica's certificate after it is denied | open |
 | [K46](K46.md) | A starting replica knows no logged denial | a limit of the design |
 | [K47](K47.md) | A deny list in another encoding denies nobody | fixed |
 | [K48](K48.md) | Whoever can read the log can forge a return | fixed |
@@ -710,7 +710,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [W145](W145.md) | The raise to level 5 gives the operator's transfer the bank's outcome | fixed |
 | [W146](W146.md) | A bank's look-up misses an old refusal for an account that was not open | fixed |
 | [W147](W147.md) | The upgrade does not say that the operator's clients must be new at level 5 | fixed from level 6 |
-| [W148](W148.md) | A recent use of a shared ID needs the archive if the ID has an old use too | open |
+| [W148](W148.md) | A recent use of a shared ID needs the archive if the ID has an old use too | fixed |
 | [W149](W149.md) | A look-up can show only one of two different transfers under one ID | fixed by a change of the promise |
 | [W192](W192.md) | Another bank's paid leg lets the operator's command pay a forgotten leg again | fixed |
 | [W210](W210.md) | No bank can pay under an ID that the operator used before the raise | fixed by a change of the promise |
@@ -890,4 +890,124 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S541](S541.md) | After an undo is itself undone, the recipe misses a payment that the bank had left out | fixed |
 | [S524](S524.md) | A bank is told of a conflict with the operator, although its own forgotten transfer was paid | fixed |
 | [S525](S525.md) | The simulator takes a retry with another certificate for other contents | fixed |
-| [S412](S412.md) | At level 5, the operator's receipt of an ID can be that of a bank's later transfer | open |
+| [S412](S412.md) | At level 5, the operator's receipt of an ID can be that of a bank's later transfer | fixed |
+
+The tests of 0.6.0 used the numbers from U1 again. A page with such a number has the older bug first.
+
+| Bug | Found in 0.6.0, or while it was being fixed | Status |
+|---|---|---|
+| [U1](U1.md) | One bank's repeated hold gives other banks each other's answers | fixed |
+| [U2](U2.md) | The same hold crashes replicas until there is no quorum | fixed |
+| [U3](U3.md) | Replicas write different checkpoints for one log | fixed |
+| [U4](U4.md) | A transfer is paid after a check called its refusal final | fixed |
+| [U5](U5.md) | An ID that has moved money is said never to have run | fixed |
+| [U6](U6.md) | A retry gets other repeats than its first answer | fixed |
+| [U7](U7.md) | A search by time misses a payment that was made while the clocks disagreed | fixed |
+| [U8](U8.md) | The operator's look-up and receipt give a bank's later payment | fixed |
+| [U9](U9.md) | The operator's look-up adds another bank's entry to its own | fixed |
+| [U10](U10.md) | # U10 of 0.6.0: `import` paid a refused post, and called a paid one refused | fixed |
+| [U11](U11.md) | # U11 of 0.6.0: `approve` said that a paid transfer had never run | fixed |
+| [U12](U12.md) | # U12 of 0.6.0: `import` reported a refusal that it never logged, and later paid that line | fixed |
+| [U13](U13.md) | The operator paid a post that had been refused for the bank | fixed |
+| [U14](U14.md) | # U14 of 0.6.0: Java said that a payment had never been made, if it was logged over a day after its date | fixed |
+| [U15](U15.md) | # U15 of 0.6.0: the Go example forgot an unknown outcome | fixed |
+| [U16](U16.md) | An auditor's check gives a false final answer | fixed |
+| [U17](U17.md) | 0.5.0's client takes a paid transfer for a refused one | fixed |
+| [U18](U18.md) | A retry that came before the load was refused for good, and the invoice was paid twice | fixed |
+| [U19](U19.md) | A recovery pays a transfer that was finally refused | fixed |
+| [U20](U20.md) | The recipe pays twice if a voided hold stands after the last kept position | fixed |
+| [U21](U21.md) | A replacement that is made after a restore is paid beside the post of its hold | fixed |
+| [U22](U22.md) | The operator sends again a transfer that was refused for its bank | fixed |
+| [U23](U23.md) | A second restore during the recipe hides a lost payment | fixed |
+| [U24](U24.md) | # U24 of 0.6.0: the undo of an opened restore was not refused | fixed |
+| [U25](U25.md) | The recipe misses a lost payment if the bank's feed had not reached it | fixed |
+| [U26](U26.md) | # U26 of 0.6.0: above 2 GiB, a restore to a position kept no refusal | fixed |
+| [U27](U27.md) | Two banks' legs of one UETR could not both be loaded, so one was paid again | fixed |
+| [U28](U28.md) | Reads by time left out payments from before that time | fixed |
+| [U29](U29.md) | `load` exited with 0 although the ledger had transfers that the files lacked | fixed |
+| [U30](U30.md) | A longer period for returns never applied to loaded payments | fixed |
+| [U31](U31.md) | `load` trimmed a quoted reference, so the bank's repeat was a conflict | fixed |
+| [U32](U32.md) | After a load, searches and feeds did not keep to their range of time | fixed |
+| [U33](U33.md) | The operator's open hold is not found under its bank after the window | fixed |
+| [U34](U34.md) | Holds expire early after a step of clocks that were once set back | fixed |
+| [U35](U35.md) | A cursor beyond the log was not always refused | fixed |
+| [U36](U36.md) | Banks' reads of attachments took a replica to 3 GB | fixed |
+| [U37](U37.md) | A bank reads the attachment of the operator's refused transfer | fixed |
+| [U38](U38.md) | A payee's bank learned that another bank's account was frozen, and its balance | fixed |
+| [U39](U39.md) | A bank took a hundred times its limit of undated IDs | fixed |
+| [U40](U40.md) | `--json` sent a bank's control codes to the terminal | fixed |
+| [U61](U61.md) | Against a replica of level 3, `hold --firm` logged an ordinary hold | fixed |
+| [U62](U62.md) | Python and Java do not say that a replica's Ed25519 key is why the handshake fails | fixed |
+| [K110](K110.md) | A backup's watermark lags, even at a clean stop | fixed |
+| [K201](K201.md) | Rolled-back machines pay without a silent store's payments | fixed |
+| [K205](K205.md) | A consent to a loss also covers later losses | fixed |
+| [K206](K206.md) | A plan missed a second log in old history | fixed |
+| [K207](K207.md) | `import` reported as paid a line that repeated a payment under a later date | open |
+| [K208](K208.md) | `archive verify` called a store damaged that only denied access to the log | fixed |
+| [K209](K209.md) | Three messages gave a false reason | fixed |
+| [K211](K211.md) | Under the two-person rule, one operator can still run the cluster | open |
+| [K215](K215.md) | An import exited with 2 and paid nothing, in two long runs with faults | fixed |
+| [S413](S413.md) | The signed leaf of a refused close of a cycle blames a counterparty | fixed |
+| [S414](S414.md) | The operator's look-up with no sender also gives a bank's refusal | fixed |
+| [S600](S600.md) | Freezing one side of an account lifts a freeze of the other | fixed |
+| [S601](S601.md) | A mistyped bank looks like one with nothing to show | fixed |
+| [S602](S602.md) | A spreadsheet retypes the references of `cycle export` | fixed |
+| [S603](S603.md) | A failed read says that a write may or may not have run | fixed |
+| [S604](S604.md) | Two freezes at once lift each other | open |
+| [S605](S605.md) | Three tests depended on what fixes had removed | fixed |
+| [S606](S606.md) | An old undo makes the first restore at level 7 stop new payments | open |
+| [S607](S607.md) | A payment is refused for good just as a load becomes possible | fixed |
+| [S610](S610.md) | A paid version 7 ID is said never to have run | fixed |
+| [S611](S611.md) | A transfer that was paid in another chain is called provisional | fixed |
+| [S612](S612.md) | A repeat is given the position of another date's payment | fixed |
+| [S613](S613.md) | A refused payment's retry is told of a later payment | fixed |
+| [S614](S614.md) | An approval pays an ID that was named by its date and forgotten | fixed |
+| [S615](S615.md) | A check misses a post that was paid below level 4 | fixed |
+| [S620](S620.md) | `approval grant` exited with 3 for an outcome that is not final | fixed |
+| [S621](S621.md) | One caller's `resolve` paid another caller's payment, which had been told that nothing ran | fixed |
+| [S622](S622.md) | `resolve` stayed unknown for ever after a restore | fixed |
+| [S623](S623.md) | `returnable_by_id` gave another payment than the one with the given date | fixed |
+| [S624](S624.md) | `import` paid part of a file that could never finish | fixed |
+| [S625](S625.md) | A bank's import took any payment of the operator's for a line of its own name | fixed |
+| [S626](S626.md) | The manual's sample rejected the true receipt of a sweep | fixed |
+| [S630](S630.md) | A version 7 ID that is over an hour ahead passes the fence | fixed |
+| [S640](S640.md) | `level raise` never printed its notes, and advice named the wrong level | fixed |
+| [S641](S641.md) | A plan did not list a lost settlement | fixed |
+| [S642](S642.md) | A restore to the middle of a load was opened without a word | fixed |
+| [S643](S643.md) | A plan's report and memory grew with every control that it read | fixed |
+| [S644](S644.md) | A resumed `archive verify` skipped the second store | fixed |
+| [S645](S645.md) | A rehearsal could not be compared once the shared operator was denied | fixed |
+| [S646](S646.md) | The status said that a restore would end at position 0, and a plan did not say what was already given up | fixed |
+| [S647](S647.md) | A restored cluster deleted old indexes that its new stores lacked | fixed |
+| [S650](S650.md) | `open` after an unfinished load succeeded, and could not be undone | fixed |
+| [S651](S651.md) | The repeated post of a long loaded hold was called a conflict | fixed |
+| [S652](S652.md) | The Python and Java clients give a position for a time that has not come | fixed |
+| [S660](S660.md) | IDs with a date far ahead passed the primary's bound on IDs that are kept for good | fixed |
+| [S670](S670.md) | A restart makes a missing directory store again | fixed |
+| [S680](S680.md) | A gateway paid a pacs.008 after its deadline | fixed |
+| [S681](S681.md) | The payee's gateway said nothing when the operator took money back | fixed |
+| [S682](S682.md) | A message that was never sent got another hold's `ACSC` | fixed |
+| [S683](S683.md) | The gateways paid a queued retry of a lost refusal, and failed when they were fenced | fixed |
+| [S684](S684.md) | A test of the gateways failed now and then | fixed |
+| [S690](S690.md) | `mendlog dev --tls` said that it was ready before a bank could see the primary | fixed |
+| [S691](S691.md) | The undo of a restore is not refused if its ledger was opened with every store given up | open |
+| [S692](S692.md) | A retry can name another earlier use of its ID | open |
+| [S694](S694.md) | The operator cannot repeat a file of posts that the payee and then the payer have imported | open |
+| [S695](S695.md) | A recovery that loses nothing closes the ledger if an earlier restore gave up entries | open |
+| [S696](S696.md) | A restore keeps only about 130,000 of the refusals that it cuts off | open |
+| [S697](S697.md) | Just after a recovery, `archive verify` said that the kept log was not in the ledger | fixed |
+| [S698](S698.md) | `import` accepted an empty name | fixed |
+| [S700](S700.md) | The simulator takes a forgotten, dated hold for the payment of an undated transfer | fixed |
+| [S701](S701.md) | A void is told that an open hold was released | fixed |
+| [S702](S702.md) | `import` exits with "refused" for a file that was paid | fixed |
+| [S703](S703.md) | `post` and `void` report the fate of another sender's old hold | fixed |
+| [S704](S704.md) | The advice for a loaded leg returns the wrong leg | fixed |
+| [S705](S705.md) | `TooOld` does not say that a post's hold is open | fixed |
+| [S706](S706.md) | A closing gets an earlier hold's success once the later hold has left the window too | open |
+| [S710](S710.md) | `open` succeeded after a load that failed while it checked its files | fixed |
+| [S711](S711.md) | 0.6.0's searches get loaded payments from before their range | open |
+| [S712](S712.md) | Reads by time waited beside a primary of 0.6.0, and `position-at` called a past time a future one | a limit |
+| [S713](S713.md) | A load that 0.6.0 began could not be repeated if a quoted reference had padding | a limit |
+| [S720](S720.md) | `import` would not cancel a line that another sender had claimed | fixed |
+| [S721](S721.md) | The steps after a restore brought back a hold that the other sender had voided | fixed |
+| [S722](S722.md) | One silent bank stopped all the operator's resends | fixed |

@@ -19,7 +19,7 @@ Smaller remarks that have no page: `bank show` succeeds for a bank with no accou
 
 ## The outside scripts
 
-Of the 55 scripts for the bugs in answers, restores and the books, 44 passed unchanged on a debug build of 55a599b6.
+Of the 55 scripts for the bugs in answers, restores and the books, 44 passed unchanged on a debug build of 55a599b6. The audit's 11 scenarios passed on a release build of 43e143f4.
 
 - Those of U12, U17 and U32 can no longer be set up. Their ports pass, and a second model found them as strict.
 - Those of U19, U20, U22 and U24 stop at the new wait for marks. Their ports follow the new steps, and pass. **U22's port is weaker:** it resends before the funds are back, so it would pass without the wait.
@@ -31,7 +31,9 @@ Of 300 fresh seeds from 7,100,000, with six replicas, one failed: [S607](../bugs
 
 ## The upgrade from 0.6.0
 
-**`upgrade.sh` has not passed.** [Level 7](../level-7.md) has a run on two cores. Two more used a release build of 43e143f4, `CUTS=1`, 150,000 entries a second and 13 cores.
+**`upgrade.sh` has passed only without TLS and an archive:** on a release build of 43e143f4, with `CUTS=1 RATE=50000 DURATION=110` on 13 cores, every verdict held. The longest pause, which includes the power cuts, was 3.8 s.
+
+[Level 7](../level-7.md) has a failed run on two cores. Two more used a release build of 43e143f4, `CUTS=1`, 150,000 entries a second and 13 cores.
 In both, the cluster rolled forward, back and forward again, was raised, served after each of five power cuts, and turned 0.6.0 away. Neither reached the checker's verdicts.
 
 - In the first, the default 75 s of load ended before the upgrade did.

@@ -5,6 +5,8 @@ A model that wrote none of the changes did this review by reading, and built and
 It covers the lines that were removed or altered in tests and checkers between commits 3e66d93c and 43e143f4. A changed test must be as strict as before, unless a right change of behaviour outdates it.
 Five checks are weaker than their changes called for, and seven more are doubtful. None was seen to hide a bug. No fixed seed was dropped, and no existing fault test was given a longer time limit or less load.
 
+Items 4, 5 and 8 have since been mended, and the journal's sentence about 0.5.0 corrected. The others stand.
+
 ## Weakened or doubtful
 
 | | File | Test | What was lost | How to restore it |
