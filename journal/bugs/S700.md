@@ -12,4 +12,6 @@
 The first attempt excused only a refusal with no date at all. Seed 153 with six replicas then showed one that had a date and was not named by it.
 Changing the replica to answer with a conflict was rejected. That frees the sender just the same, and whether a search meets the old hold depends on where the ID window is, so retries would differ.
 
+A second model agreed that the answer was right, but found the exemption too wide. It passed "never ran" beside a payment in the window, so it now needs a refusal that was decided, which shows that the payment had been forgotten. It still accepts an earlier date, where the manual names only a later one or none.
+
 **Test.** That test and `clusters_of_six_keep_every_guarantee_through_every_kind_of_fault`, with the same seeds.

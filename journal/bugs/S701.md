@@ -11,6 +11,8 @@
 **Fix.** The replica answers in doubt if a hold with that ID and those accounts is open, or was placed in the ID window after the first closing. Looking only for an open hold would miss one that the payee has just posted. A copy with the first closing's own date keeps its answer.
 A conflict was rejected, because it would tell a late retry of the first post that it had not run. No outcome in the log changes. [S706](S706.md) is what is left.
 
+A review by reading then found that the advice for an answer in doubt, to ask again with the first date, led back to the earlier hold's success. The commands and the manual now say to give such a closing a new ID. No test covers that wording.
+
 **Test.** `an_earlier_holds_closing_is_not_reported_as_that_of_a_later_one`
 
 **Cost.** A true late retry of an undated closing is in doubt while the later hold is open or in the window. Its repeat takes two more look-ups if the hold has a random ID.

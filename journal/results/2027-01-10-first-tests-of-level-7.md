@@ -13,13 +13,13 @@ Three tests of 0.6.0 found 13 bugs, beyond those that were known. Three more, by
 | Loads, reads and guards | 829 reads by time under kills and pauses, 279 random ranges after loads, and 138 bad cursors. Reads of attachments peaked at 597 MiB, against 2,699 MiB on 0.6.0 | 6 |
 
 Their bugs are S604, S606, part of K30, and the pages from S700 on, in [the index](../bugs/README.md). Several were caused by a fix, or were the other half of one.
-They did not try auditors, standbys, a failing archive, returns at random, the shares of the disk and of holds, or restores under load. The fixes that followed have had no independent test.
+They did not try auditors, standbys, a failing archive, returns at random, the shares of the disk and of holds, or restores under load. The fixes that followed have been read by another model, and have had no independent test.
 
 Smaller remarks that have no page: `bank show` succeeds for a bank with no account, and a chain of 10,000 transfers cannot be cancelled whole, since the void needs a place in it.
 
 ## The outside scripts
 
-Of the 55 scripts for the bugs in answers, restores and the books, 44 passed unchanged on a debug build of 55a599b6. The audit's 11 scenarios passed on a release build of 43e143f4.
+Of the 55 scripts for the bugs in answers, restores and the books, 44 passed unchanged on a debug build of 55a599b6. On a release build of 43e143f4, 39 of their 49 controls passed, and the rest, which belong to the bugs below, could not be set up. The audit's 11 scenarios passed on that build.
 
 - Those of U12, U17 and U32 can no longer be set up. Their ports pass, and a second model found them as strict.
 - Those of U19, U20, U22 and U24 stop at the new wait for marks. Their ports follow the new steps, and pass. **U22's port is weaker:** it resends before the funds are back, so it would pass without the wait.

@@ -155,6 +155,7 @@ impl Asked<'_> {
             // Once a payment that is named by its date is forgotten, its ID with another date or none is a new one.
             // That excuses only a different transfer, since the same one has more likely lost its date.
             let is_reused = paid.position < refusal.position
+                && is_decided(refusal)
                 && !self.is_copy(paid)
                 && transfer_of(refusal).is_some_and(|it| it.created_at != date_named(paid));
             self.transfer.id.date().is_none()
