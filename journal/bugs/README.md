@@ -1011,3 +1011,4 @@ The tests of 0.6.0 used the numbers from U1 again. A page with such a number has
 | [S720](S720.md) | `import` would not cancel a line that another sender had claimed | fixed |
 | [S721](S721.md) | The steps after a restore brought back a hold that the other sender had voided | fixed |
 | [S722](S722.md) | One silent bank stopped all the operator's resends | fixed |
+| [S608](S608.md) | A test of a restore under load set no marks | fixed |
