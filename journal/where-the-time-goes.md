@@ -267,3 +267,47 @@ Rows marked * were not timed again, and are taken from the page that they link t
 | A restore: 72 s, and 1.2 times the bytes * | 148 to 152 s. The linked page has the bytes | **Missed** in time | [Its stages](restore-downloads.md) |
 | Downloads for each byte: 2. Idle requests a second: 3 * | 3.1. A large archive also misses the second goal | **Missed** | [The uploader also verifies](store-costs.md) |
 | A million a second on separate machines, through a site's loss and return * | 97.3% answered, and a p99 over 4 s | **Missed** | [The runs](results/2027-01-10-separate-machines.md) |
+
+## At 3e66d93c, which is 0.6.0
+
+An independent test measured the release. No answer was wrong in any run. On one quiet machine with 32 AMD EPYC cores, the builds took turns and the host took under one core.
+
+| Load | 09d6704b | 3e66d93c | Limit or goal |
+|---|---|---|---|
+| Production for 140 s, in memory: worst p99, ms | | 86; 77; 86 | 100 |
+| Its p50, ms | | 58; 59; 57 | 41 |
+| Its processor time for an entry, µs | | 14.9; 14.8; 14.3 | 4.6 |
+| The audit's `target`, on one disk: worst p99, ms | | 705; 92; 103 | 100 |
+| `peak`, in memory, for 20 s: p50, ms | 5.7; 3.6; 4.5 | 7.3; 6.8; 6.6 | 4.5 |
+| Its worst p99, ms | 28; 11; 14 | 14; 13; 12 | 10 |
+| Its processor time for a transfer, µs | 122; 118; 117 | 105; 104; 103 | About 25 |
+| `bulk`, in memory, for 10 s: million a second | 2.26; 2.31; 2.39 | 2.69; 2.75; 2.69 | |
+
+It then used ten virtual machines of 8 cores: six replicas in sites 20 ms apart, a store, and three for the load. Their network was tunnelled on the same cores. Each row is one run, and waits are in ms.
+
+| Run | A second | Fault | p50 | A usual second's p99 | Worst p99 | Unanswered |
+|---|--:|---|--:|--:|--:|--:|
+| A | 1,000,000 for 100 s | A site is down | 134 | About 200 | 1,868 | 0 |
+| B | 150,000 for 200 s | That site returns 100 million entries behind, to disks of 120 MiB a second | 72 | About 110 | 150 | 0 |
+| C | 1,000,000 for 75 s | The primary's site is cut off for 20 s, and closes no socket | 108 | About 140 | 4,588, without those shed | 115,366 |
+| D | 500,000 for 240 s | Power cuts of each site, and three of all six | 86 | About 110 | Over 10,000 | 30,131 |
+| E | 400,000 for 44 s | Three power cuts of all six | 117 | About 100 | 7,963 | 0 |
+
+| Run A: ms from a batch's arrival, as p50 / p99 | Half | The last | Which was last |
+|---|---|---|---|
+| Flushed | 3 / 31 | 6 / 64 | The primary's neighbour |
+| Acknowledged | 5 / 42 | 9 / 75 | The same |
+| Commit recorded | 31 / 243 | 55 / 267 | The primary |
+| Known to be committed | 55 / 256 | 69 / 293 | The primary |
+| Applied | 70 / 322 | 643 / beyond the histogram | The primary's neighbour |
+
+| Run A: ns an entry | The primary | Its neighbour | The distant two |
+|---|--:|--:|--:|
+| Computing | 3,170 | 3,374 | 2,703; 3,071 |
+| In the kernel | 773 | 881 | 775; 866 |
+| Waiting for a core | 3,285 | 6,501 | 3,277; 3,154 |
+| Idle cores, of 8 | 2.3 | 1.4 | 2.2; 2.3 |
+| MB a second received; sent | 71; 115 | 107; 72 | 74; 51 and 55; 82 |
+
+**On separate machines a small cause became a lasting one.** In run A the neighbour fell 4 million entries behind, the primary's sending rose from 104 to 150 MB a second, every bank's p99 went to 2 s, and feeds stayed 18 s behind.
+In run C the failover cost 0.7 to 1.8 s for five seconds. The returning site applied nothing for 37 s, the primary's sending rose from 116 to 141 MB a second, and the p99 stayed at 4 to 7 s.

@@ -1,12 +1,14 @@
 """Reads, from outside the replicas, what each has used: processor time, its disk and its links."""
 
+import os
 import re
 import time
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
-from scheme import CLIENT_PORT, LINK_PORT, STORE_PORT, Scheme
+from addresses import CLIENT_PORT, LINK_PORT, STORE_PORT
+from scheme import Scheme
 from volumes import run
 
 
@@ -63,8 +65,15 @@ def read_replica(scheme: Scheme, replica: int) -> Reading:
     return Reading(scheme.metrics(replica), threads(pid), user, kernel, written, read)
 
 
+def machine_ticks() -> list[int]:
+    """The ticks of the cores that this process may use, by kind."""
+    cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = [row.split() for row in Path("/proc/stat").read_text().splitlines()]
+    return [sum(int(row[kind]) for row in rows if row[0] in cores) for kind in range(1, 9)]
+
+
 def sample(scheme: Scheme, load_pid: int) -> Sample:
-    ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
+    ticks = machine_ticks()
     now = time.monotonic()
     load = threads(load_pid)
     return Sample(now, {replica: read_replica(scheme, replica) for replica in scheme.running}, ticks, load)

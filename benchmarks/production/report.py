@@ -184,7 +184,8 @@ def print_summary(samples: list[Sample], links: Counter[str], load: dict[str, An
     print(
         f"lags: checkpoint {max(map(checkpoint_lag, samples)) / 1e6:.1f}M entries,",
         f"archive {max(map(archive_lag, samples)):.1f} s,",
-        f"feeds p99 {load.get('feeds', {}).get('lag_ms', {}).get('p99', 0):.0f} ms;",
+        f"feeds p99 {load.get('feeds', {}).get('lag_ms', {}).get('p99', 0):.0f} ms,",
+        f"over a second until {load.get('feeds', {}).get('behind_until_s', 0):.0f} s;",
         f"load {load['own_busy_percent']}% busy, late by {load['own_delay_ms']['p99']:.0f} ms;",
         f"{stolen:.1f} cores stolen",
     )

@@ -19,7 +19,8 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from scheme import CLIENT_PORT, HTTP_PORT, PEER_PORT, REPLICAS, STORE_PORT, Scheme
+from addresses import CLIENT_PORT, HTTP_PORT, PEER_PORT, REPLICAS, STORE_PORT
+from scheme import Scheme
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 RELEASE = REPOSITORY / "target/release"

@@ -9,6 +9,7 @@ It exits with 1 if an answer was wrong or could not be checked.
 import argparse
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -20,7 +21,9 @@ from pathlib import Path
 
 import meters
 import report
-from scheme import AS_URGENT_AS_REPLICAS, CLIENT_PORT, REPLICAS, Scheme
+from addresses import CLIENT_PORT, REPLICAS
+from network import Network
+from scheme import AS_URGENT_AS_REPLICAS, Scheme
 from volumes import Volume
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -49,6 +52,10 @@ def parse_arguments() -> argparse.Namespace:
     add("--blank", action="store_true", help="the lost site returns with empty disks")
     add("--history", type=int, default=0, metavar="ENTRIES", help="first write this many entries, at the highest rate")
     add("--primary-fails-at", type=int, metavar="SECOND", help="begin with all sites up, and then lose the primary's")
+    add("--silent", action="store_true", help="a lost site is cut off, and closes no socket (root)")
+    add("--link-mb", type=int, metavar="MB", help="each replica can send this much in a second (root)")
+    add("--crowded", type=int, nargs=3, metavar=("CORES", "FROM", "TO"), help="confine a backup between these seconds")
+    add("--crowd-distant", action="store_true", help="that backup is at the other site, and not beside the primary")
     add("--round-trip-ms", type=int, default=20, help="between sites")
     add("--put-ms", type=int, default=150, help="how long the store takes for a put")
     add("--get-ms", type=int, default=30, help="how long the store takes for a get")
@@ -63,10 +70,13 @@ def parse_arguments() -> argparse.Namespace:
     add("--surroundings", type=Path, default=RELEASE / "examples/surroundings", help="the store and the links")
     add("--no-build", action="store_true", help=f"do not run `{BUILD}` first")
     add("--timeline", action="store_true", help="also print a line for each second")
+    add("--logs", type=Path, metavar="DIR", help="keep the logs of the replicas and the load there")
     add("--profile", type=Path, metavar="DIR", help="record the primary and a distant backup there, with perf")
     arguments = parser.parse_args()
     if arguments.seconds < SETTLING_SECONDS + 3:
         parser.error(f"--seconds must be at least {SETTLING_SECONDS + 3}")
+    if arguments.silent and arguments.blank:
+        parser.error("a site that is only cut off keeps its disks, so --silent cannot go with --blank")
     return arguments
 
 
@@ -112,16 +122,35 @@ def start_load(scheme: Scheme, arguments: argparse.Namespace, doors: list[int]) 
     return load
 
 
+def lose_site(scheme: Scheme, arguments: argparse.Namespace, site: int) -> None:
+    if arguments.silent and scheme.network:
+        scheme.network.cut(site)
+    else:
+        scheme.kill_site(site)
+
+
+def return_site(scheme: Scheme, arguments: argparse.Namespace, site: int) -> None:
+    if arguments.silent and scheme.network:
+        scheme.network.heal()
+        return
+    for replica in (2 * site, 2 * site + 1):
+        if arguments.blank:
+            scheme.wipe(replica)
+        scheme.start(replica)
+
+
 def measure(scheme: Scheme, arguments: argparse.Namespace) -> bool:
     """Runs the load, and prints the report. Returns whether every answer was right."""
     scheme.until(lambda: scheme.primary() is not None)
     primary = scheme.primary() or 0
     lost = (primary // 2 + 2) % 3
     if arguments.primary_fails_at is None:
-        scheme.kill_site(lost)
+        lose_site(scheme, arguments, lost)
+    crowded = (primary + 2) % 6 if arguments.crowd_distant else primary ^ 1
     if arguments.history:
         write_history(scheme, arguments)
-    load = start_load(scheme, arguments, [it for it in scheme.running if not arguments.near or it // 2 == primary // 2])
+    doors = [it for it in REPLICAS if it // 2 != lost or arguments.primary_fails_at is not None]
+    load = start_load(scheme, arguments, [it for it in doors if not arguments.near or it // 2 == primary // 2])
 
     began = time.monotonic()
     samples = []
@@ -136,12 +165,11 @@ def measure(scheme: Scheme, arguments: argparse.Namespace) -> bool:
             profile(scheme, primary, arguments.profile, arguments.seconds - 1 - second)
         if second == arguments.primary_fails_at:
             lost = (scheme.primary() or 0) // 2
-            scheme.kill_site(lost)
+            lose_site(scheme, arguments, lost)
         if second == arguments.site_returns_at:
-            for replica in (2 * lost, 2 * lost + 1):
-                if arguments.blank:
-                    scheme.wipe(replica)
-                scheme.start(replica)
+            return_site(scheme, arguments, lost)
+        if arguments.crowded and second in arguments.crowded[1:]:
+            scheme.confine(crowded, arguments.crowded[0] if second == arguments.crowded[1] else None)
     report.print_replicas(samples[SETTLING_SECONDS:], scheme.primary() or 0)
     if arguments.site_returns_at is not None:
         report.print_return(samples[arguments.site_returns_at :], [2 * lost, 2 * lost + 1])
@@ -159,7 +187,7 @@ def measure(scheme: Scheme, arguments: argparse.Namespace) -> bool:
     results = json.loads((scheme.root / "load.out").read_text())
     if arguments.timeline:
         report.print_timeline(samples, results)
-    if {arguments.site_returns_at, arguments.primary_fails_at, arguments.feeds_away} != {None}:
+    if arguments.crowded or {arguments.site_returns_at, arguments.primary_fails_at, arguments.feeds_away} != {None}:
         print("each second's p99, ms:", *(f"{it['wait_ms']['p99']:.0f}" for it in results["timeline"]))
     report.print_summary(samples[SETTLING_SECONDS:], links[1] - links[0], results)
     return status == 0
@@ -178,6 +206,12 @@ def print_logs(root: Path) -> None:
         print(f"{log.name}:", *log.read_text().splitlines()[-8:], sep="\n  ", file=sys.stderr)
 
 
+def keep_logs(root: Path, directory: Path) -> None:
+    directory.mkdir(parents=True, exist_ok=True)
+    for log in [*root.glob("*.log"), *root.glob("*.out")]:
+        shutil.copy(log, directory)
+
+
 def main() -> int:
     arguments = parse_arguments()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -190,6 +224,10 @@ def main() -> int:
         root = Path(cleanup.enter_context(directory)).resolve()
         scheme = Scheme(cleanup, root, arguments.binary or RELEASE / "mendlog", arguments.banks, arguments.start_flag)
         try:
+            if arguments.silent or arguments.link_mb:
+                scheme.network = Network()
+                if arguments.link_mb:
+                    scheme.network.narrow(arguments.link_mb)
             for replica in REPLICAS if arguments.disk else ():
                 scheme.volumes[replica] = Volume(cleanup, root / str(replica))
                 scheme.volumes[replica].limit(*arguments.disk)
@@ -199,6 +237,9 @@ def main() -> int:
         except (OSError, ValueError):
             print_logs(root)
             raise
+        finally:
+            if arguments.logs:
+                keep_logs(root, arguments.logs)
 
 
 if __name__ == "__main__":

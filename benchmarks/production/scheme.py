@@ -7,14 +7,14 @@ import shutil
 import subprocess
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from addresses import CLIENT_PORT, HTTP_PORT, PEER_PORT, REPLICAS, STORE_PORT, link_port
+from network import Network
 from volumes import Volume, run
 
-REPLICAS = range(6)
-CLIENT_PORT, PEER_PORT, HTTP_PORT, LINK_PORT, STORE_PORT = 7400, 7500, 7600, 7700, 7800
 # The banks and the links stand for other machines. A replica's busiest threads take this priority if they may, and
 # would otherwise leave those programs a tenth of any core that they share.
 AS_URGENT_AS_REPLICAS = ("nice", "-n", "-10")
@@ -31,6 +31,7 @@ class Scheme:
     start_flags: list[str]
     host: str = f"127.202.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
     volumes: dict[int, Volume] = field(default_factory=dict)
+    network: Network | None = None
     running: dict[int, subprocess.Popen[bytes]] = field(default_factory=dict)
 
     def spawn(self, name: str, *words: object) -> subprocess.Popen[bytes]:
@@ -65,6 +66,7 @@ class Scheme:
     def start(self, replica: int) -> None:
         volume = self.volumes.get(replica)
         join = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', volume.group] if volume else []
+        join += self.network.prefix(replica) if self.network else []
         self.running[replica] = self.spawn(
             f"replica-{replica}",
             *(*join, self.binary, "start", *self.identity(replica), *self.tls(f"replica-{replica}")),
@@ -80,18 +82,28 @@ class Scheme:
             process.kill()
             process.wait()
 
+    def confine(self, replica: int, cores: int | None) -> None:
+        """Leaves a replica only the last few of this process's cores, or gives it all of them again."""
+        chosen = sorted(os.sched_getaffinity(0))[-cores if cores else 0 :]
+        for task in Path(f"/proc/{self.running[replica].pid}/task").glob("*"):
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(task.name), chosen)
+
     def wipe(self, replica: int) -> None:
         """Empties a stopped replica's data directory."""
         shutil.rmtree(self.data(replica))
         self.data(replica).mkdir()
 
     def primary(self) -> int | None:
-        return next((it for it in self.running if self.metrics(it).get('role{role="primary"}')), None)
+        """The primary of the newest view, since one that is cut off may not know of it."""
+        metrics = {it: self.metrics(it) for it in self.running}
+        leaders = [it for it in metrics if metrics[it].get('role{role="primary"}')]
+        return max(leaders, key=lambda it: metrics[it].get("view", 0), default=None)
 
     def route(self, caller: int, peer: int) -> str:
         """The address at which one replica reaches another."""
         is_near = caller // 2 == peer // 2
-        return f"{self.host}:{PEER_PORT + peer if is_near else LINK_PORT + 10 * caller + peer}"
+        return f"{self.host}:{PEER_PORT + peer if is_near else link_port(caller, peer)}"
 
     def data(self, replica: int) -> Path:
         return (self.volumes[replica].path if self.volumes else self.root / str(replica)) / "data"
