@@ -621,6 +621,19 @@ cases:
         feed: {after: $all.entries.2.position, through: $middle.position}
         expect: {entries: [*only], position: $middle.position}
 
+  - name: one side of an account is frozen, and the other stays as it is
+    steps:
+      - {apply_controls: [{kind: set_frozen, account: 2}], expect: {error: invalid}}
+      - apply_controls:
+          - {kind: set_frozen, account: 2, debits: true}
+          - &one_side {kind: set_frozen, account: 2, credits: true}
+        save: applied
+      - feed: {after: $applied.0.position, through: $applied.1.position}
+        expect: {entries: [{control: *one_side}]}
+      - {accounts: [2], expect: [{debits_frozen: true, credits_frozen: true}]}
+      - apply_controls: [{kind: set_frozen, account: 2, debits: false}]
+      - {accounts: [2], expect: [{debits_frozen: false, credits_frozen: true}]}
+
   - name: an account is frozen, given an overdraft, and closed
     steps:
       - apply_controls:

@@ -953,7 +953,7 @@ The tests of 0.6.0 used the numbers from U1 again. A page with such a number has
 | [S601](S601.md) | A mistyped bank looks like one with nothing to show | fixed |
 | [S602](S602.md) | A spreadsheet retypes the references of `cycle export` | fixed |
 | [S603](S603.md) | A failed read says that a write may or may not have run | fixed |
-| [S604](S604.md) | Two freezes at once lift each other | open |
+| [S604](S604.md) | Two freezes at once lift each other | fixed |
 | [S605](S605.md) | Three tests depended on what fixes had removed | fixed |
 | [S606](S606.md) | An old undo makes the first restore at level 7 stop new payments | open |
 | [S607](S607.md) | A payment is refused for good just as a load becomes possible | fixed |

@@ -109,6 +109,16 @@ func (m *Model) control(entry *api.Entry) api.Outcome {
 			state.DebitsFrozen, state.CreditsFrozen = control.FreezeAccount.Debits, control.FreezeAccount.Credits
 			return accepted
 		})
+	case *api.Control_SetFrozen:
+		return m.changeAccount(control.SetFrozen.Account, func(state *api.AccountState) api.Outcome {
+			if control.SetFrozen.Debits != nil {
+				state.DebitsFrozen = *control.SetFrozen.Debits
+			}
+			if control.SetFrozen.Credits != nil {
+				state.CreditsFrozen = *control.SetFrozen.Credits
+			}
+			return accepted
+		})
 	case *api.Control_SetOverdraftLimit:
 		return m.changeAccount(control.SetOverdraftLimit.Account, func(state *api.AccountState) api.Outcome {
 			state.Account.OverdraftLimit = control.SetOverdraftLimit.OverdraftLimit

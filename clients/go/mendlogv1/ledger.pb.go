@@ -1250,6 +1250,7 @@ type Control struct {
 	//	*Control_GaveUp
 	//	*Control_Open
 	//	*Control_FreezeAccount
+	//	*Control_SetFrozen
 	//	*Control_CloseAccount
 	//	*Control_SetOverdraftLimit
 	//	*Control_SetBankStatus
@@ -1390,6 +1391,15 @@ func (x *Control) GetFreezeAccount() *FreezeAccount {
 	if x != nil {
 		if x, ok := x.Kind.(*Control_FreezeAccount); ok {
 			return x.FreezeAccount
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetSetFrozen() *SetFrozen {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_SetFrozen); ok {
+			return x.SetFrozen
 		}
 	}
 	return nil
@@ -1637,6 +1647,10 @@ type Control_FreezeAccount struct {
 	FreezeAccount *FreezeAccount `protobuf:"bytes,10,opt,name=freeze_account,json=freezeAccount,proto3,oneof"`
 }
 
+type Control_SetFrozen struct {
+	SetFrozen *SetFrozen `protobuf:"bytes,20,opt,name=set_frozen,json=setFrozen,proto3,oneof"`
+}
+
 type Control_CloseAccount struct {
 	CloseAccount *CloseAccount `protobuf:"bytes,11,opt,name=close_account,json=closeAccount,proto3,oneof"`
 }
@@ -1746,6 +1760,8 @@ func (*Control_Open) isControl_Kind() {}
 
 func (*Control_FreezeAccount) isControl_Kind() {}
 
+func (*Control_SetFrozen) isControl_Kind() {}
+
 func (*Control_CloseAccount) isControl_Kind() {}
 
 func (*Control_SetOverdraftLimit) isControl_Kind() {}
@@ -1792,7 +1808,7 @@ func (*Control_EndLoading) isControl_Kind() {}
 
 // Sets both flags, so with neither it unfreezes the account. A frozen side takes no immediate transfer, hold,
 // post or return, but see Transfer's `despite_freeze`. Voids and expiries go on.
-// Like the next two, it gets OUTCOME_ACCOUNT_NOT_FOUND or
+// Like the next three, it gets OUTCOME_ACCOUNT_NOT_FOUND or
 // OUTCOME_ACCOUNT_CLOSED if there is no such open account.
 type FreezeAccount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1854,6 +1870,67 @@ func (x *FreezeAccount) GetCredits() bool {
 	return false
 }
 
+// From level 7. Like FreezeAccount, but a side that is unset stays as it is. Set at least one.
+type SetFrozen struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Debits        *bool                  `protobuf:"varint,2,opt,name=debits,proto3,oneof" json:"debits,omitempty"`
+	Credits       *bool                  `protobuf:"varint,3,opt,name=credits,proto3,oneof" json:"credits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetFrozen) Reset() {
+	*x = SetFrozen{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetFrozen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetFrozen) ProtoMessage() {}
+
+func (x *SetFrozen) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetFrozen.ProtoReflect.Descriptor instead.
+func (*SetFrozen) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SetFrozen) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *SetFrozen) GetDebits() bool {
+	if x != nil && x.Debits != nil {
+		return *x.Debits
+	}
+	return false
+}
+
+func (x *SetFrozen) GetCredits() bool {
+	if x != nil && x.Credits != nil {
+		return *x.Credits
+	}
+	return false
+}
+
 // Closes an account for good. It can still be read, and its ID is never used again.
 type CloseAccount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1864,7 +1941,7 @@ type CloseAccount struct {
 
 func (x *CloseAccount) Reset() {
 	*x = CloseAccount{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[6]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1953,7 @@ func (x *CloseAccount) String() string {
 func (*CloseAccount) ProtoMessage() {}
 
 func (x *CloseAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[6]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1966,7 @@ func (x *CloseAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseAccount.ProtoReflect.Descriptor instead.
 func (*CloseAccount) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CloseAccount) GetAccount() uint64 {
@@ -1911,7 +1988,7 @@ type SetOverdraftLimit struct {
 
 func (x *SetOverdraftLimit) Reset() {
 	*x = SetOverdraftLimit{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[7]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2000,7 @@ func (x *SetOverdraftLimit) String() string {
 func (*SetOverdraftLimit) ProtoMessage() {}
 
 func (x *SetOverdraftLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[7]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2013,7 @@ func (x *SetOverdraftLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOverdraftLimit.ProtoReflect.Descriptor instead.
 func (*SetOverdraftLimit) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetOverdraftLimit) GetAccount() uint64 {
@@ -1964,7 +2041,7 @@ type SetBankStatus struct {
 
 func (x *SetBankStatus) Reset() {
 	*x = SetBankStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[8]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2053,7 @@ func (x *SetBankStatus) String() string {
 func (*SetBankStatus) ProtoMessage() {}
 
 func (x *SetBankStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[8]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2066,7 @@ func (x *SetBankStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBankStatus.ProtoReflect.Descriptor instead.
 func (*SetBankStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetBankStatus) GetBank() uint32 {
@@ -2023,7 +2100,7 @@ type SetReceiving struct {
 
 func (x *SetReceiving) Reset() {
 	*x = SetReceiving{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[9]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2112,7 @@ func (x *SetReceiving) String() string {
 func (*SetReceiving) ProtoMessage() {}
 
 func (x *SetReceiving) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[9]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2125,7 @@ func (x *SetReceiving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReceiving.ProtoReflect.Descriptor instead.
 func (*SetReceiving) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetReceiving) GetBank() uint32 {
@@ -2086,7 +2163,7 @@ type SetNetDebitCap struct {
 
 func (x *SetNetDebitCap) Reset() {
 	*x = SetNetDebitCap{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2175,7 @@ func (x *SetNetDebitCap) String() string {
 func (*SetNetDebitCap) ProtoMessage() {}
 
 func (x *SetNetDebitCap) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2188,7 @@ func (x *SetNetDebitCap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNetDebitCap.ProtoReflect.Descriptor instead.
 func (*SetNetDebitCap) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetNetDebitCap) GetBank() uint32 {
@@ -2152,7 +2229,7 @@ type SetAccountRange struct {
 
 func (x *SetAccountRange) Reset() {
 	*x = SetAccountRange{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2241,7 @@ func (x *SetAccountRange) String() string {
 func (*SetAccountRange) ProtoMessage() {}
 
 func (x *SetAccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2254,7 @@ func (x *SetAccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccountRange.ProtoReflect.Descriptor instead.
 func (*SetAccountRange) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetAccountRange) GetBank() uint32 {
@@ -2214,7 +2291,7 @@ type CloseCycle struct {
 
 func (x *CloseCycle) Reset() {
 	*x = CloseCycle{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2303,7 @@ func (x *CloseCycle) String() string {
 func (*CloseCycle) ProtoMessage() {}
 
 func (x *CloseCycle) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2316,7 @@ func (x *CloseCycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseCycle.ProtoReflect.Descriptor instead.
 func (*CloseCycle) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CloseCycle) GetCycle() uint64 {
@@ -2265,7 +2342,7 @@ type SettleCycle struct {
 
 func (x *SettleCycle) Reset() {
 	*x = SettleCycle{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2354,7 @@ func (x *SettleCycle) String() string {
 func (*SettleCycle) ProtoMessage() {}
 
 func (x *SettleCycle) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2367,7 @@ func (x *SettleCycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleCycle.ProtoReflect.Descriptor instead.
 func (*SettleCycle) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SettleCycle) GetCycle() uint64 {
@@ -2331,7 +2408,7 @@ type RaiseLevel struct {
 
 func (x *RaiseLevel) Reset() {
 	*x = RaiseLevel{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2420,7 @@ func (x *RaiseLevel) String() string {
 func (*RaiseLevel) ProtoMessage() {}
 
 func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2433,7 @@ func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevel.ProtoReflect.Descriptor instead.
 func (*RaiseLevel) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaiseLevel) GetLevel() uint32 {
@@ -2378,7 +2455,7 @@ type Archived struct {
 
 func (x *Archived) Reset() {
 	*x = Archived{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2467,7 @@ func (x *Archived) String() string {
 func (*Archived) ProtoMessage() {}
 
 func (x *Archived) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2480,7 @@ func (x *Archived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archived.ProtoReflect.Descriptor instead.
 func (*Archived) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Archived) GetEpochs() uint32 {
@@ -2425,7 +2502,7 @@ type AcceptArchiveLoss struct {
 
 func (x *AcceptArchiveLoss) Reset() {
 	*x = AcceptArchiveLoss{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2514,7 @@ func (x *AcceptArchiveLoss) String() string {
 func (*AcceptArchiveLoss) ProtoMessage() {}
 
 func (x *AcceptArchiveLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2527,7 @@ func (x *AcceptArchiveLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptArchiveLoss.ProtoReflect.Descriptor instead.
 func (*AcceptArchiveLoss) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcceptArchiveLoss) GetEpochs() uint32 {
@@ -2476,7 +2553,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2565,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2578,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Restored) GetIncarnation() uint64 {
@@ -2542,7 +2619,7 @@ type GaveUp struct {
 
 func (x *GaveUp) Reset() {
 	*x = GaveUp{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2631,7 @@ func (x *GaveUp) String() string {
 func (*GaveUp) ProtoMessage() {}
 
 func (x *GaveUp) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2644,7 @@ func (x *GaveUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GaveUp.ProtoReflect.Descriptor instead.
 func (*GaveUp) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GaveUp) GetToken() string {
@@ -2614,7 +2691,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2703,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2716,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Open) GetIncarnation() uint64 {
@@ -2680,7 +2757,7 @@ type BeginLoading struct {
 
 func (x *BeginLoading) Reset() {
 	*x = BeginLoading{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2769,7 @@ func (x *BeginLoading) String() string {
 func (*BeginLoading) ProtoMessage() {}
 
 func (x *BeginLoading) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2782,7 @@ func (x *BeginLoading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoading.ProtoReflect.Descriptor instead.
 func (*BeginLoading) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BeginLoading) GetClientId() string {
@@ -2724,7 +2801,7 @@ type EndLoading struct {
 
 func (x *EndLoading) Reset() {
 	*x = EndLoading{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2736,7 +2813,7 @@ func (x *EndLoading) String() string {
 func (*EndLoading) ProtoMessage() {}
 
 func (x *EndLoading) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2749,7 +2826,7 @@ func (x *EndLoading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLoading.ProtoReflect.Descriptor instead.
 func (*EndLoading) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 // Sets the minimum size of the ID window, the part of the log in which transfer IDs stay in use: at
@@ -2765,7 +2842,7 @@ type SetIdWindow struct {
 
 func (x *SetIdWindow) Reset() {
 	*x = SetIdWindow{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2854,7 @@ func (x *SetIdWindow) String() string {
 func (*SetIdWindow) ProtoMessage() {}
 
 func (x *SetIdWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2867,7 @@ func (x *SetIdWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetIdWindow.ProtoReflect.Descriptor instead.
 func (*SetIdWindow) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetIdWindow) GetSeconds() uint32 {
@@ -2823,7 +2900,7 @@ type MoveHorizon struct {
 
 func (x *MoveHorizon) Reset() {
 	*x = MoveHorizon{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2912,7 @@ func (x *MoveHorizon) String() string {
 func (*MoveHorizon) ProtoMessage() {}
 
 func (x *MoveHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2925,7 @@ func (x *MoveHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHorizon.ProtoReflect.Descriptor instead.
 func (*MoveHorizon) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveHorizon) GetPosition() uint64 {
@@ -2885,7 +2962,7 @@ type AllowDates struct {
 
 func (x *AllowDates) Reset() {
 	*x = AllowDates{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +2974,7 @@ func (x *AllowDates) String() string {
 func (*AllowDates) ProtoMessage() {}
 
 func (x *AllowDates) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +2987,7 @@ func (x *AllowDates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowDates.ProtoReflect.Descriptor instead.
 func (*AllowDates) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AllowDates) GetUntil() uint64 {
@@ -2935,7 +3012,7 @@ type DropStore struct {
 
 func (x *DropStore) Reset() {
 	*x = DropStore{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3024,7 @@ func (x *DropStore) String() string {
 func (*DropStore) ProtoMessage() {}
 
 func (x *DropStore) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3037,7 @@ func (x *DropStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropStore.ProtoReflect.Descriptor instead.
 func (*DropStore) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DropStore) GetName() string {
@@ -2989,7 +3066,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3078,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3091,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Members) GetSerial() uint32 {
@@ -3046,7 +3123,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3135,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3148,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Place) GetMember() uint32 {
@@ -3106,7 +3183,7 @@ type Machines struct {
 
 func (x *Machines) Reset() {
 	*x = Machines{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3195,7 @@ func (x *Machines) String() string {
 func (*Machines) ProtoMessage() {}
 
 func (x *Machines) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3208,7 @@ func (x *Machines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Machines.ProtoReflect.Descriptor instead.
 func (*Machines) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Machines) GetIncarnation() uint64 {
@@ -3159,7 +3236,7 @@ type MemberMachine struct {
 
 func (x *MemberMachine) Reset() {
 	*x = MemberMachine{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3171,7 +3248,7 @@ func (x *MemberMachine) String() string {
 func (*MemberMachine) ProtoMessage() {}
 
 func (x *MemberMachine) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3184,7 +3261,7 @@ func (x *MemberMachine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberMachine.ProtoReflect.Descriptor instead.
 func (*MemberMachine) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MemberMachine) GetMember() uint32 {
@@ -3214,7 +3291,7 @@ type MemberAddress struct {
 
 func (x *MemberAddress) Reset() {
 	*x = MemberAddress{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3303,7 @@ func (x *MemberAddress) String() string {
 func (*MemberAddress) ProtoMessage() {}
 
 func (x *MemberAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3316,7 @@ func (x *MemberAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberAddress.ProtoReflect.Descriptor instead.
 func (*MemberAddress) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MemberAddress) GetMember() uint32 {
@@ -3273,7 +3350,7 @@ type MemberKey struct {
 
 func (x *MemberKey) Reset() {
 	*x = MemberKey{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3362,7 @@ func (x *MemberKey) String() string {
 func (*MemberKey) ProtoMessage() {}
 
 func (x *MemberKey) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3375,7 @@ func (x *MemberKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberKey.ProtoReflect.Descriptor instead.
 func (*MemberKey) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MemberKey) GetMember() uint32 {
@@ -3341,7 +3418,7 @@ type AcceptDisks struct {
 
 func (x *AcceptDisks) Reset() {
 	*x = AcceptDisks{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3430,7 @@ func (x *AcceptDisks) String() string {
 func (*AcceptDisks) ProtoMessage() {}
 
 func (x *AcceptDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3443,7 @@ func (x *AcceptDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDisks.ProtoReflect.Descriptor instead.
 func (*AcceptDisks) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AcceptDisks) GetBefore() uint64 {
@@ -3391,7 +3468,7 @@ type RecordStore struct {
 
 func (x *RecordStore) Reset() {
 	*x = RecordStore{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3403,7 +3480,7 @@ func (x *RecordStore) String() string {
 func (*RecordStore) ProtoMessage() {}
 
 func (x *RecordStore) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3416,7 +3493,7 @@ func (x *RecordStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordStore.ProtoReflect.Descriptor instead.
 func (*RecordStore) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecordStore) GetRevision() uint32 {
@@ -3458,7 +3535,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3547,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3560,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StoreRecord) GetId() uint64 {
@@ -3541,7 +3618,7 @@ type SetAccess struct {
 
 func (x *SetAccess) Reset() {
 	*x = SetAccess{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3630,7 @@ func (x *SetAccess) String() string {
 func (*SetAccess) ProtoMessage() {}
 
 func (x *SetAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3643,7 @@ func (x *SetAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccess.ProtoReflect.Descriptor instead.
 func (*SetAccess) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetAccess) GetBank() uint32 {
@@ -3610,7 +3687,7 @@ type RequireApproval struct {
 
 func (x *RequireApproval) Reset() {
 	*x = RequireApproval{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3699,7 @@ func (x *RequireApproval) String() string {
 func (*RequireApproval) ProtoMessage() {}
 
 func (x *RequireApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3712,7 @@ func (x *RequireApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequireApproval.ProtoReflect.Descriptor instead.
 func (*RequireApproval) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RequireApproval) GetRequired() bool {
@@ -3655,7 +3732,7 @@ type WithdrawProposal struct {
 
 func (x *WithdrawProposal) Reset() {
 	*x = WithdrawProposal{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3667,7 +3744,7 @@ func (x *WithdrawProposal) String() string {
 func (*WithdrawProposal) ProtoMessage() {}
 
 func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3680,7 +3757,7 @@ func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawProposal.ProtoReflect.Descriptor instead.
 func (*WithdrawProposal) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WithdrawProposal) GetPosition() uint64 {
@@ -3705,7 +3782,7 @@ type SetLimit struct {
 
 func (x *SetLimit) Reset() {
 	*x = SetLimit{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3717,7 +3794,7 @@ func (x *SetLimit) String() string {
 func (*SetLimit) ProtoMessage() {}
 
 func (x *SetLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3730,7 +3807,7 @@ func (x *SetLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimit.ProtoReflect.Descriptor instead.
 func (*SetLimit) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetLimit) GetBank() uint32 {
@@ -3771,7 +3848,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3860,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3873,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CreateAccountsRequest) GetClientId() string {
@@ -3848,7 +3925,7 @@ type CreateTransfersRequest struct {
 
 func (x *CreateTransfersRequest) Reset() {
 	*x = CreateTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3860,7 +3937,7 @@ func (x *CreateTransfersRequest) String() string {
 func (*CreateTransfersRequest) ProtoMessage() {}
 
 func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3873,7 +3950,7 @@ func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CreateTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CreateTransfersRequest) GetClientId() string {
@@ -3930,7 +4007,7 @@ type ApplyControlsRequest struct {
 
 func (x *ApplyControlsRequest) Reset() {
 	*x = ApplyControlsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3942,7 +4019,7 @@ func (x *ApplyControlsRequest) String() string {
 func (*ApplyControlsRequest) ProtoMessage() {}
 
 func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3955,7 +4032,7 @@ func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyControlsRequest.ProtoReflect.Descriptor instead.
 func (*ApplyControlsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ApplyControlsRequest) GetClientId() string {
@@ -3994,7 +4071,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +4083,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +4096,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ProposeRequest) GetClientId() string {
@@ -4072,7 +4149,7 @@ type ApproveRequest struct {
 
 func (x *ApproveRequest) Reset() {
 	*x = ApproveRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4084,7 +4161,7 @@ func (x *ApproveRequest) String() string {
 func (*ApproveRequest) ProtoMessage() {}
 
 func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4097,7 +4174,7 @@ func (x *ApproveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveRequest.ProtoReflect.Descriptor instead.
 func (*ApproveRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ApproveRequest) GetClientId() string {
@@ -4148,7 +4225,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4160,7 +4237,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4173,7 +4250,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Proposal) GetPosition() uint64 {
@@ -4226,7 +4303,7 @@ type ListProposalsRequest struct {
 
 func (x *ListProposalsRequest) Reset() {
 	*x = ListProposalsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4238,7 +4315,7 @@ func (x *ListProposalsRequest) String() string {
 func (*ListProposalsRequest) ProtoMessage() {}
 
 func (x *ListProposalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4251,7 +4328,7 @@ func (x *ListProposalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProposalsRequest.ProtoReflect.Descriptor instead.
 func (*ListProposalsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 type ListProposalsResponse struct {
@@ -4268,7 +4345,7 @@ type ListProposalsResponse struct {
 
 func (x *ListProposalsResponse) Reset() {
 	*x = ListProposalsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4280,7 +4357,7 @@ func (x *ListProposalsResponse) String() string {
 func (*ListProposalsResponse) ProtoMessage() {}
 
 func (x *ListProposalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4293,7 +4370,7 @@ func (x *ListProposalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProposalsResponse.ProtoReflect.Descriptor instead.
 func (*ListProposalsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListProposalsResponse) GetPosition() uint64 {
@@ -4344,7 +4421,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4356,7 +4433,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4369,7 +4446,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WriteResponse) GetClientId() string {
@@ -4438,7 +4515,7 @@ type Repeat struct {
 
 func (x *Repeat) Reset() {
 	*x = Repeat{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4450,7 +4527,7 @@ func (x *Repeat) String() string {
 func (*Repeat) ProtoMessage() {}
 
 func (x *Repeat) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4463,7 +4540,7 @@ func (x *Repeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repeat.ProtoReflect.Descriptor instead.
 func (*Repeat) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Repeat) GetIndex() uint32 {
@@ -4518,7 +4595,7 @@ type CheckTransfersRequest struct {
 
 func (x *CheckTransfersRequest) Reset() {
 	*x = CheckTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4530,7 +4607,7 @@ func (x *CheckTransfersRequest) String() string {
 func (*CheckTransfersRequest) ProtoMessage() {}
 
 func (x *CheckTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4543,7 +4620,7 @@ func (x *CheckTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CheckTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CheckTransfersRequest) GetTransfers() []*Transfer {
@@ -4590,7 +4667,7 @@ type CheckTransfersResponse struct {
 
 func (x *CheckTransfersResponse) Reset() {
 	*x = CheckTransfersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4602,7 +4679,7 @@ func (x *CheckTransfersResponse) String() string {
 func (*CheckTransfersResponse) ProtoMessage() {}
 
 func (x *CheckTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4615,7 +4692,7 @@ func (x *CheckTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTransfersResponse.ProtoReflect.Descriptor instead.
 func (*CheckTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CheckTransfersResponse) GetPosition() uint64 {
@@ -4691,7 +4768,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4703,7 +4780,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4716,7 +4793,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -4914,7 +4991,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4926,7 +5003,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4939,7 +5016,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetAccountsRequest) GetIds() []uint64 {
@@ -4961,7 +5038,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4973,7 +5050,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4986,7 +5063,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetAccountsResponse) GetPosition() uint64 {
@@ -5031,7 +5108,7 @@ type GetTransfersRequest struct {
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5043,7 +5120,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5056,7 +5133,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetTransfersRequest) GetIds() []string {
@@ -5135,7 +5212,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5147,7 +5224,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5160,7 +5237,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetTransfersResponse) GetPosition() uint64 {
@@ -5223,7 +5300,7 @@ type ForgottenIds struct {
 
 func (x *ForgottenIds) Reset() {
 	*x = ForgottenIds{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5235,7 +5312,7 @@ func (x *ForgottenIds) String() string {
 func (*ForgottenIds) ProtoMessage() {}
 
 func (x *ForgottenIds) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5248,7 +5325,7 @@ func (x *ForgottenIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgottenIds.ProtoReflect.Descriptor instead.
 func (*ForgottenIds) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ForgottenIds) GetSince() uint64 {
@@ -5320,7 +5397,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5332,7 +5409,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5345,7 +5422,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Hold) GetPosition() uint64 {
@@ -5443,7 +5520,7 @@ type GetHoldsRequest struct {
 
 func (x *GetHoldsRequest) Reset() {
 	*x = GetHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5455,7 +5532,7 @@ func (x *GetHoldsRequest) String() string {
 func (*GetHoldsRequest) ProtoMessage() {}
 
 func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5468,7 +5545,7 @@ func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetHoldsRequest) GetPositions() []uint64 {
@@ -5491,7 +5568,7 @@ type GetHoldsResponse struct {
 
 func (x *GetHoldsResponse) Reset() {
 	*x = GetHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5503,7 +5580,7 @@ func (x *GetHoldsResponse) String() string {
 func (*GetHoldsResponse) ProtoMessage() {}
 
 func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5516,7 +5593,7 @@ func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsResponse.ProtoReflect.Descriptor instead.
 func (*GetHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetHoldsResponse) GetPosition() uint64 {
@@ -5554,7 +5631,7 @@ type ListOpenHoldsRequest struct {
 
 func (x *ListOpenHoldsRequest) Reset() {
 	*x = ListOpenHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5566,7 +5643,7 @@ func (x *ListOpenHoldsRequest) String() string {
 func (*ListOpenHoldsRequest) ProtoMessage() {}
 
 func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5579,7 +5656,7 @@ func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListOpenHoldsRequest) GetBank() uint32 {
@@ -5636,7 +5713,7 @@ type ListOpenHoldsResponse struct {
 
 func (x *ListOpenHoldsResponse) Reset() {
 	*x = ListOpenHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5648,7 +5725,7 @@ func (x *ListOpenHoldsResponse) String() string {
 func (*ListOpenHoldsResponse) ProtoMessage() {}
 
 func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5661,7 +5738,7 @@ func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListOpenHoldsResponse) GetPosition() uint64 {
@@ -5693,7 +5770,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5705,7 +5782,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5718,7 +5795,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListAccountsRequest) GetBank() uint32 {
@@ -5754,7 +5831,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5766,7 +5843,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5779,7 +5856,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListAccountsResponse) GetPosition() uint64 {
@@ -5808,7 +5885,7 @@ type GetLogPositionRequest struct {
 
 func (x *GetLogPositionRequest) Reset() {
 	*x = GetLogPositionRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5820,7 +5897,7 @@ func (x *GetLogPositionRequest) String() string {
 func (*GetLogPositionRequest) ProtoMessage() {}
 
 func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5833,7 +5910,7 @@ func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionRequest.ProtoReflect.Descriptor instead.
 func (*GetLogPositionRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetLogPositionRequest) GetTime() uint64 {
@@ -5856,7 +5933,7 @@ type GetLogPositionResponse struct {
 
 func (x *GetLogPositionResponse) Reset() {
 	*x = GetLogPositionResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5868,7 +5945,7 @@ func (x *GetLogPositionResponse) String() string {
 func (*GetLogPositionResponse) ProtoMessage() {}
 
 func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5881,7 +5958,7 @@ func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionResponse.ProtoReflect.Descriptor instead.
 func (*GetLogPositionResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetLogPositionResponse) GetPosition() uint64 {
@@ -5917,7 +5994,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5929,7 +6006,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5942,7 +6019,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -5996,7 +6073,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6008,7 +6085,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6021,7 +6098,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetStatementResponse) GetPosition() uint64 {
@@ -6063,7 +6140,7 @@ type GetLimitsRequest struct {
 
 func (x *GetLimitsRequest) Reset() {
 	*x = GetLimitsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6075,7 +6152,7 @@ func (x *GetLimitsRequest) String() string {
 func (*GetLimitsRequest) ProtoMessage() {}
 
 func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6088,7 +6165,7 @@ func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*GetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GetLimitsRequest) GetBank() uint32 {
@@ -6109,7 +6186,7 @@ type GetLimitsResponse struct {
 
 func (x *GetLimitsResponse) Reset() {
 	*x = GetLimitsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6121,7 +6198,7 @@ func (x *GetLimitsResponse) String() string {
 func (*GetLimitsResponse) ProtoMessage() {}
 
 func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[69]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6134,7 +6211,7 @@ func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsResponse.ProtoReflect.Descriptor instead.
 func (*GetLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetLimitsResponse) GetPosition() uint64 {
@@ -6167,7 +6244,7 @@ type BankLimits struct {
 
 func (x *BankLimits) Reset() {
 	*x = BankLimits{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6179,7 +6256,7 @@ func (x *BankLimits) String() string {
 func (*BankLimits) ProtoMessage() {}
 
 func (x *BankLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[70]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6192,7 +6269,7 @@ func (x *BankLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankLimits.ProtoReflect.Descriptor instead.
 func (*BankLimits) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *BankLimits) GetBank() uint32 {
@@ -6236,7 +6313,7 @@ type LimitValue struct {
 
 func (x *LimitValue) Reset() {
 	*x = LimitValue{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6248,7 +6325,7 @@ func (x *LimitValue) String() string {
 func (*LimitValue) ProtoMessage() {}
 
 func (x *LimitValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[71]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6261,7 +6338,7 @@ func (x *LimitValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitValue.ProtoReflect.Descriptor instead.
 func (*LimitValue) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *LimitValue) GetLimit() Limit {
@@ -6304,7 +6381,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6316,7 +6393,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[72]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6329,7 +6406,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Totals) GetBank() uint32 {
@@ -6392,7 +6469,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6404,7 +6481,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[73]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6417,7 +6494,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GetPositionsRequest) GetBank() uint32 {
@@ -6442,7 +6519,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6454,7 +6531,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[74]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6467,7 +6544,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *GetPositionsResponse) GetPosition() uint64 {
@@ -6520,7 +6597,7 @@ type BankState struct {
 
 func (x *BankState) Reset() {
 	*x = BankState{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6532,7 +6609,7 @@ func (x *BankState) String() string {
 func (*BankState) ProtoMessage() {}
 
 func (x *BankState) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[75]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6545,7 +6622,7 @@ func (x *BankState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankState.ProtoReflect.Descriptor instead.
 func (*BankState) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *BankState) GetBank() uint32 {
@@ -6625,7 +6702,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6637,7 +6714,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[76]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6650,7 +6727,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Debt) GetCycle() uint64 {
@@ -6689,7 +6766,7 @@ type BankPosition struct {
 
 func (x *BankPosition) Reset() {
 	*x = BankPosition{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6701,7 +6778,7 @@ func (x *BankPosition) String() string {
 func (*BankPosition) ProtoMessage() {}
 
 func (x *BankPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[77]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6714,7 +6791,7 @@ func (x *BankPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankPosition.ProtoReflect.Descriptor instead.
 func (*BankPosition) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *BankPosition) GetTotals() *Totals {
@@ -6757,7 +6834,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6769,7 +6846,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[78]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6782,7 +6859,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{78}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GetCycleRequest) GetCycle() uint64 {
@@ -6818,7 +6895,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6830,7 +6907,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[79]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6843,7 +6920,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{79}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *GetCycleResponse) GetPosition() uint64 {
@@ -6912,7 +6989,7 @@ type GetReturnableRequest struct {
 
 func (x *GetReturnableRequest) Reset() {
 	*x = GetReturnableRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6924,7 +7001,7 @@ func (x *GetReturnableRequest) String() string {
 func (*GetReturnableRequest) ProtoMessage() {}
 
 func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[80]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6937,7 +7014,7 @@ func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableRequest.ProtoReflect.Descriptor instead.
 func (*GetReturnableRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{80}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *GetReturnableRequest) GetPaymentPosition() uint64 {
@@ -6979,7 +7056,7 @@ type GetReturnableResponse struct {
 
 func (x *GetReturnableResponse) Reset() {
 	*x = GetReturnableResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6991,7 +7068,7 @@ func (x *GetReturnableResponse) String() string {
 func (*GetReturnableResponse) ProtoMessage() {}
 
 func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[81]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7004,7 +7081,7 @@ func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableResponse.ProtoReflect.Descriptor instead.
 func (*GetReturnableResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{81}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *GetReturnableResponse) GetPosition() uint64 {
@@ -7083,7 +7160,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7095,7 +7172,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[82]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7108,7 +7185,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{82}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ReadLogRequest) GetAfterPosition() uint64 {
@@ -7190,7 +7267,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7202,7 +7279,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[83]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7215,7 +7292,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{83}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ReadLogResponse) GetEntries() []*Entry {
@@ -7272,7 +7349,7 @@ type SearchLogRequest struct {
 
 func (x *SearchLogRequest) Reset() {
 	*x = SearchLogRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7284,7 +7361,7 @@ func (x *SearchLogRequest) String() string {
 func (*SearchLogRequest) ProtoMessage() {}
 
 func (x *SearchLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[84]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7297,7 +7374,7 @@ func (x *SearchLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchLogRequest.ProtoReflect.Descriptor instead.
 func (*SearchLogRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{84}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *SearchLogRequest) GetAccount() uint64 {
@@ -7393,7 +7470,7 @@ type SearchLogResponse struct {
 
 func (x *SearchLogResponse) Reset() {
 	*x = SearchLogResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7405,7 +7482,7 @@ func (x *SearchLogResponse) String() string {
 func (*SearchLogResponse) ProtoMessage() {}
 
 func (x *SearchLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[85]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7418,7 +7495,7 @@ func (x *SearchLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchLogResponse.ProtoReflect.Descriptor instead.
 func (*SearchLogResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{85}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *SearchLogResponse) GetEntries() []*Entry {
@@ -7459,7 +7536,7 @@ type GetIncarnationRequest struct {
 
 func (x *GetIncarnationRequest) Reset() {
 	*x = GetIncarnationRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7471,7 +7548,7 @@ func (x *GetIncarnationRequest) String() string {
 func (*GetIncarnationRequest) ProtoMessage() {}
 
 func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[86]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7484,7 +7561,7 @@ func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIncarnationRequest.ProtoReflect.Descriptor instead.
 func (*GetIncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{86}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *GetIncarnationRequest) GetIncarnation() uint64 {
@@ -7513,7 +7590,7 @@ type GetIncarnationResponse struct {
 
 func (x *GetIncarnationResponse) Reset() {
 	*x = GetIncarnationResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7525,7 +7602,7 @@ func (x *GetIncarnationResponse) String() string {
 func (*GetIncarnationResponse) ProtoMessage() {}
 
 func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[87]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7538,7 +7615,7 @@ func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIncarnationResponse.ProtoReflect.Descriptor instead.
 func (*GetIncarnationResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{87}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *GetIncarnationResponse) GetPosition() uint64 {
@@ -7593,7 +7670,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7605,7 +7682,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[88]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7618,7 +7695,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{88}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *GetReceiptRequest) GetPosition() uint64 {
@@ -7661,7 +7738,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7673,7 +7750,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[89]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7686,7 +7763,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{89}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *GetReceiptResponse) GetReceipt() string {
@@ -7714,7 +7791,7 @@ type GetConsistencyRequest struct {
 
 func (x *GetConsistencyRequest) Reset() {
 	*x = GetConsistencyRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7726,7 +7803,7 @@ func (x *GetConsistencyRequest) String() string {
 func (*GetConsistencyRequest) ProtoMessage() {}
 
 func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[90]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7739,7 +7816,7 @@ func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyRequest.ProtoReflect.Descriptor instead.
 func (*GetConsistencyRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{90}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *GetConsistencyRequest) GetOldSize() uint64 {
@@ -7760,7 +7837,7 @@ type GetConsistencyResponse struct {
 
 func (x *GetConsistencyResponse) Reset() {
 	*x = GetConsistencyResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7772,7 +7849,7 @@ func (x *GetConsistencyResponse) String() string {
 func (*GetConsistencyResponse) ProtoMessage() {}
 
 func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[91]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7785,7 +7862,7 @@ func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyResponse.ProtoReflect.Descriptor instead.
 func (*GetConsistencyResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{91}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *GetConsistencyResponse) GetProof() string {
@@ -7803,7 +7880,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7815,7 +7892,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[92]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7828,7 +7905,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{92}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{93}
 }
 
 type GetStatusResponse struct {
@@ -7936,7 +8013,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7948,7 +8025,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[93]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7961,7 +8038,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{93}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *GetStatusResponse) GetCluster() string {
@@ -8329,7 +8406,7 @@ type LoadingStatus struct {
 
 func (x *LoadingStatus) Reset() {
 	*x = LoadingStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8341,7 +8418,7 @@ func (x *LoadingStatus) String() string {
 func (*LoadingStatus) ProtoMessage() {}
 
 func (x *LoadingStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[94]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8354,7 +8431,7 @@ func (x *LoadingStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadingStatus.ProtoReflect.Descriptor instead.
 func (*LoadingStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{94}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *LoadingStatus) GetTransfers() uint64 {
@@ -8404,7 +8481,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8416,7 +8493,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[95]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8429,7 +8506,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{95}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ArchiveStatus) GetLagMilliseconds() uint64 {
@@ -8493,7 +8570,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8505,7 +8582,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[96]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8518,7 +8595,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{96}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *StoreStatus) GetUrl() string {
@@ -8568,7 +8645,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8580,7 +8657,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[97]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8593,7 +8670,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{97}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -8627,7 +8704,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8639,7 +8716,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[98]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8652,7 +8729,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{98}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *PeerStatus) GetReplica() uint32 {
@@ -8719,7 +8796,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8731,7 +8808,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[99]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8744,7 +8821,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{99}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{100}
 }
 
 type GetStateHashResponse struct {
@@ -8761,7 +8838,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8773,7 +8850,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[100]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8786,7 +8863,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{100}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *GetStateHashResponse) GetPosition() uint64 {
@@ -8821,7 +8898,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8833,7 +8910,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[101]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8846,7 +8923,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{101}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Wait) GetKind() string {
@@ -8888,7 +8965,7 @@ type EndWaitRequest struct {
 
 func (x *EndWaitRequest) Reset() {
 	*x = EndWaitRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8900,7 +8977,7 @@ func (x *EndWaitRequest) String() string {
 func (*EndWaitRequest) ProtoMessage() {}
 
 func (x *EndWaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[102]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8913,7 +8990,7 @@ func (x *EndWaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndWaitRequest.ProtoReflect.Descriptor instead.
 func (*EndWaitRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{102}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *EndWaitRequest) GetKind() string {
@@ -8940,7 +9017,7 @@ type EndWaitResponse struct {
 
 func (x *EndWaitResponse) Reset() {
 	*x = EndWaitResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8952,7 +9029,7 @@ func (x *EndWaitResponse) String() string {
 func (*EndWaitResponse) ProtoMessage() {}
 
 func (x *EndWaitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[103]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8965,7 +9042,7 @@ func (x *EndWaitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndWaitResponse.ProtoReflect.Descriptor instead.
 func (*EndWaitResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{103}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *EndWaitResponse) GetAccepted() bool {
@@ -8992,7 +9069,7 @@ type ChangeMembersRequest struct {
 
 func (x *ChangeMembersRequest) Reset() {
 	*x = ChangeMembersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9004,7 +9081,7 @@ func (x *ChangeMembersRequest) String() string {
 func (*ChangeMembersRequest) ProtoMessage() {}
 
 func (x *ChangeMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[104]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9017,7 +9094,7 @@ func (x *ChangeMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembersRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{104}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ChangeMembersRequest) GetAdd() uint32 {
@@ -9059,7 +9136,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[105]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9071,7 +9148,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[105]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9084,7 +9161,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{105}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *Replacement) GetLeaver() uint32 {
@@ -9111,7 +9188,7 @@ type ChangeMembersResponse struct {
 
 func (x *ChangeMembersResponse) Reset() {
 	*x = ChangeMembersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[106]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9123,7 +9200,7 @@ func (x *ChangeMembersResponse) String() string {
 func (*ChangeMembersResponse) ProtoMessage() {}
 
 func (x *ChangeMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[106]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9136,7 +9213,7 @@ func (x *ChangeMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembersResponse.ProtoReflect.Descriptor instead.
 func (*ChangeMembersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{106}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ChangeMembersResponse) GetSerial() uint32 {
@@ -9169,7 +9246,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[107]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9181,7 +9258,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[107]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9194,7 +9271,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{107}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *MemberStatus) GetMember() uint32 {
@@ -9263,7 +9340,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[108]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9275,7 +9352,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[108]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9288,7 +9365,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{108}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *HandOverRequest) GetReplica() uint32 {
@@ -9309,7 +9386,7 @@ type HandOverResponse struct {
 
 func (x *HandOverResponse) Reset() {
 	*x = HandOverResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[109]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9321,7 +9398,7 @@ func (x *HandOverResponse) String() string {
 func (*HandOverResponse) ProtoMessage() {}
 
 func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[109]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9334,7 +9411,7 @@ func (x *HandOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverResponse.ProtoReflect.Descriptor instead.
 func (*HandOverResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{109}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *HandOverResponse) GetSuccessor() uint32 {
@@ -9354,7 +9431,7 @@ type AllowFoundingRequest struct {
 
 func (x *AllowFoundingRequest) Reset() {
 	*x = AllowFoundingRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[110]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9366,7 +9443,7 @@ func (x *AllowFoundingRequest) String() string {
 func (*AllowFoundingRequest) ProtoMessage() {}
 
 func (x *AllowFoundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[110]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9379,7 +9456,7 @@ func (x *AllowFoundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowFoundingRequest.ProtoReflect.Descriptor instead.
 func (*AllowFoundingRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{110}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *AllowFoundingRequest) GetMachine() string {
@@ -9399,7 +9476,7 @@ type AllowFoundingResponse struct {
 
 func (x *AllowFoundingResponse) Reset() {
 	*x = AllowFoundingResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[111]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9411,7 +9488,7 @@ func (x *AllowFoundingResponse) String() string {
 func (*AllowFoundingResponse) ProtoMessage() {}
 
 func (x *AllowFoundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[111]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9424,7 +9501,7 @@ func (x *AllowFoundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowFoundingResponse.ProtoReflect.Descriptor instead.
 func (*AllowFoundingResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{111}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *AllowFoundingResponse) GetWaitingFor() string {
@@ -9442,7 +9519,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[112]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9454,7 +9531,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[112]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9467,7 +9544,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{112}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{113}
 }
 
 type ScrubResponse struct {
@@ -9482,7 +9559,7 @@ type ScrubResponse struct {
 
 func (x *ScrubResponse) Reset() {
 	*x = ScrubResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[113]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9494,7 +9571,7 @@ func (x *ScrubResponse) String() string {
 func (*ScrubResponse) ProtoMessage() {}
 
 func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[113]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9507,7 +9584,7 @@ func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubResponse.ProtoReflect.Descriptor instead.
 func (*ScrubResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{113}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *ScrubResponse) GetCheckedBlocks() uint64 {
@@ -9582,7 +9659,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x04R\x04time\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\x95\x0f\n" +
+	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\xcd\x0f\n" +
 	"\aControl\x123\n" +
 	"\tset_limit\x18\x01 \x01(\v2\x14.mendlog.v1.SetLimitH\x00R\bsetLimit\x12=\n" +
 	"\rset_id_window\x18\x04 \x01(\v2\x17.mendlog.v1.SetIdWindowH\x00R\vsetIdWindow\x12<\n" +
@@ -9593,7 +9670,9 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\agave_up\x182 \x01(\v2\x12.mendlog.v1.GaveUpH\x00R\x06gaveUp\x12&\n" +
 	"\x04open\x18\t \x01(\v2\x10.mendlog.v1.OpenH\x00R\x04open\x12B\n" +
 	"\x0efreeze_account\x18\n" +
-	" \x01(\v2\x19.mendlog.v1.FreezeAccountH\x00R\rfreezeAccount\x12?\n" +
+	" \x01(\v2\x19.mendlog.v1.FreezeAccountH\x00R\rfreezeAccount\x126\n" +
+	"\n" +
+	"set_frozen\x18\x14 \x01(\v2\x15.mendlog.v1.SetFrozenH\x00R\tsetFrozen\x12?\n" +
 	"\rclose_account\x18\v \x01(\v2\x18.mendlog.v1.CloseAccountH\x00R\fcloseAccount\x12O\n" +
 	"\x13set_overdraft_limit\x18\f \x01(\v2\x1d.mendlog.v1.SetOverdraftLimitH\x00R\x11setOverdraftLimit\x12C\n" +
 	"\x0fset_bank_status\x18\r \x01(\v2\x19.mendlog.v1.SetBankStatusH\x00R\rsetBankStatus\x12G\n" +
@@ -9627,7 +9706,14 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\rFreezeAccount\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
 	"\x06debits\x18\x02 \x01(\bR\x06debits\x12\x18\n" +
-	"\acredits\x18\x03 \x01(\bR\acredits\"(\n" +
+	"\acredits\x18\x03 \x01(\bR\acredits\"x\n" +
+	"\tSetFrozen\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1b\n" +
+	"\x06debits\x18\x02 \x01(\bH\x00R\x06debits\x88\x01\x01\x12\x1d\n" +
+	"\acredits\x18\x03 \x01(\bH\x01R\acredits\x88\x01\x01B\t\n" +
+	"\a_debitsB\n" +
+	"\n" +
+	"\b_credits\"(\n" +
 	"\fCloseAccount\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\"V\n" +
 	"\x11SetOverdraftLimit\x12\x18\n" +
@@ -10371,7 +10457,7 @@ func file_mendlog_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 114)
+var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 115)
 var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(TransferKind)(0),              // 0: mendlog.v1.TransferKind
 	(BankStatus)(0),                // 1: mendlog.v1.BankStatus
@@ -10387,278 +10473,280 @@ var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(*Original)(nil),               // 11: mendlog.v1.Original
 	(*Control)(nil),                // 12: mendlog.v1.Control
 	(*FreezeAccount)(nil),          // 13: mendlog.v1.FreezeAccount
-	(*CloseAccount)(nil),           // 14: mendlog.v1.CloseAccount
-	(*SetOverdraftLimit)(nil),      // 15: mendlog.v1.SetOverdraftLimit
-	(*SetBankStatus)(nil),          // 16: mendlog.v1.SetBankStatus
-	(*SetReceiving)(nil),           // 17: mendlog.v1.SetReceiving
-	(*SetNetDebitCap)(nil),         // 18: mendlog.v1.SetNetDebitCap
-	(*SetAccountRange)(nil),        // 19: mendlog.v1.SetAccountRange
-	(*CloseCycle)(nil),             // 20: mendlog.v1.CloseCycle
-	(*SettleCycle)(nil),            // 21: mendlog.v1.SettleCycle
-	(*RaiseLevel)(nil),             // 22: mendlog.v1.RaiseLevel
-	(*Archived)(nil),               // 23: mendlog.v1.Archived
-	(*AcceptArchiveLoss)(nil),      // 24: mendlog.v1.AcceptArchiveLoss
-	(*Restored)(nil),               // 25: mendlog.v1.Restored
-	(*GaveUp)(nil),                 // 26: mendlog.v1.GaveUp
-	(*Open)(nil),                   // 27: mendlog.v1.Open
-	(*BeginLoading)(nil),           // 28: mendlog.v1.BeginLoading
-	(*EndLoading)(nil),             // 29: mendlog.v1.EndLoading
-	(*SetIdWindow)(nil),            // 30: mendlog.v1.SetIdWindow
-	(*MoveHorizon)(nil),            // 31: mendlog.v1.MoveHorizon
-	(*AllowDates)(nil),             // 32: mendlog.v1.AllowDates
-	(*DropStore)(nil),              // 33: mendlog.v1.DropStore
-	(*Members)(nil),                // 34: mendlog.v1.Members
-	(*Place)(nil),                  // 35: mendlog.v1.Place
-	(*Machines)(nil),               // 36: mendlog.v1.Machines
-	(*MemberMachine)(nil),          // 37: mendlog.v1.MemberMachine
-	(*MemberAddress)(nil),          // 38: mendlog.v1.MemberAddress
-	(*MemberKey)(nil),              // 39: mendlog.v1.MemberKey
-	(*AcceptDisks)(nil),            // 40: mendlog.v1.AcceptDisks
-	(*RecordStore)(nil),            // 41: mendlog.v1.RecordStore
-	(*StoreRecord)(nil),            // 42: mendlog.v1.StoreRecord
-	(*SetAccess)(nil),              // 43: mendlog.v1.SetAccess
-	(*RequireApproval)(nil),        // 44: mendlog.v1.RequireApproval
-	(*WithdrawProposal)(nil),       // 45: mendlog.v1.WithdrawProposal
-	(*SetLimit)(nil),               // 46: mendlog.v1.SetLimit
-	(*CreateAccountsRequest)(nil),  // 47: mendlog.v1.CreateAccountsRequest
-	(*CreateTransfersRequest)(nil), // 48: mendlog.v1.CreateTransfersRequest
-	(*ApplyControlsRequest)(nil),   // 49: mendlog.v1.ApplyControlsRequest
-	(*ProposeRequest)(nil),         // 50: mendlog.v1.ProposeRequest
-	(*ApproveRequest)(nil),         // 51: mendlog.v1.ApproveRequest
-	(*Proposal)(nil),               // 52: mendlog.v1.Proposal
-	(*ListProposalsRequest)(nil),   // 53: mendlog.v1.ListProposalsRequest
-	(*ListProposalsResponse)(nil),  // 54: mendlog.v1.ListProposalsResponse
-	(*WriteResponse)(nil),          // 55: mendlog.v1.WriteResponse
-	(*Repeat)(nil),                 // 56: mendlog.v1.Repeat
-	(*CheckTransfersRequest)(nil),  // 57: mendlog.v1.CheckTransfersRequest
-	(*CheckTransfersResponse)(nil), // 58: mendlog.v1.CheckTransfersResponse
-	(*Entry)(nil),                  // 59: mendlog.v1.Entry
-	(*GetAccountsRequest)(nil),     // 60: mendlog.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),    // 61: mendlog.v1.GetAccountsResponse
-	(*GetTransfersRequest)(nil),    // 62: mendlog.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 63: mendlog.v1.GetTransfersResponse
-	(*ForgottenIds)(nil),           // 64: mendlog.v1.ForgottenIds
-	(*Hold)(nil),                   // 65: mendlog.v1.Hold
-	(*GetHoldsRequest)(nil),        // 66: mendlog.v1.GetHoldsRequest
-	(*GetHoldsResponse)(nil),       // 67: mendlog.v1.GetHoldsResponse
-	(*ListOpenHoldsRequest)(nil),   // 68: mendlog.v1.ListOpenHoldsRequest
-	(*ListOpenHoldsResponse)(nil),  // 69: mendlog.v1.ListOpenHoldsResponse
-	(*ListAccountsRequest)(nil),    // 70: mendlog.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 71: mendlog.v1.ListAccountsResponse
-	(*GetLogPositionRequest)(nil),  // 72: mendlog.v1.GetLogPositionRequest
-	(*GetLogPositionResponse)(nil), // 73: mendlog.v1.GetLogPositionResponse
-	(*GetStatementRequest)(nil),    // 74: mendlog.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),   // 75: mendlog.v1.GetStatementResponse
-	(*GetLimitsRequest)(nil),       // 76: mendlog.v1.GetLimitsRequest
-	(*GetLimitsResponse)(nil),      // 77: mendlog.v1.GetLimitsResponse
-	(*BankLimits)(nil),             // 78: mendlog.v1.BankLimits
-	(*LimitValue)(nil),             // 79: mendlog.v1.LimitValue
-	(*Totals)(nil),                 // 80: mendlog.v1.Totals
-	(*GetPositionsRequest)(nil),    // 81: mendlog.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),   // 82: mendlog.v1.GetPositionsResponse
-	(*BankState)(nil),              // 83: mendlog.v1.BankState
-	(*Debt)(nil),                   // 84: mendlog.v1.Debt
-	(*BankPosition)(nil),           // 85: mendlog.v1.BankPosition
-	(*GetCycleRequest)(nil),        // 86: mendlog.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),       // 87: mendlog.v1.GetCycleResponse
-	(*GetReturnableRequest)(nil),   // 88: mendlog.v1.GetReturnableRequest
-	(*GetReturnableResponse)(nil),  // 89: mendlog.v1.GetReturnableResponse
-	(*ReadLogRequest)(nil),         // 90: mendlog.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),        // 91: mendlog.v1.ReadLogResponse
-	(*SearchLogRequest)(nil),       // 92: mendlog.v1.SearchLogRequest
-	(*SearchLogResponse)(nil),      // 93: mendlog.v1.SearchLogResponse
-	(*GetIncarnationRequest)(nil),  // 94: mendlog.v1.GetIncarnationRequest
-	(*GetIncarnationResponse)(nil), // 95: mendlog.v1.GetIncarnationResponse
-	(*GetReceiptRequest)(nil),      // 96: mendlog.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),     // 97: mendlog.v1.GetReceiptResponse
-	(*GetConsistencyRequest)(nil),  // 98: mendlog.v1.GetConsistencyRequest
-	(*GetConsistencyResponse)(nil), // 99: mendlog.v1.GetConsistencyResponse
-	(*GetStatusRequest)(nil),       // 100: mendlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 101: mendlog.v1.GetStatusResponse
-	(*LoadingStatus)(nil),          // 102: mendlog.v1.LoadingStatus
-	(*ArchiveStatus)(nil),          // 103: mendlog.v1.ArchiveStatus
-	(*StoreStatus)(nil),            // 104: mendlog.v1.StoreStatus
-	(*CatchUp)(nil),                // 105: mendlog.v1.CatchUp
-	(*PeerStatus)(nil),             // 106: mendlog.v1.PeerStatus
-	(*GetStateHashRequest)(nil),    // 107: mendlog.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),   // 108: mendlog.v1.GetStateHashResponse
-	(*Wait)(nil),                   // 109: mendlog.v1.Wait
-	(*EndWaitRequest)(nil),         // 110: mendlog.v1.EndWaitRequest
-	(*EndWaitResponse)(nil),        // 111: mendlog.v1.EndWaitResponse
-	(*ChangeMembersRequest)(nil),   // 112: mendlog.v1.ChangeMembersRequest
-	(*Replacement)(nil),            // 113: mendlog.v1.Replacement
-	(*ChangeMembersResponse)(nil),  // 114: mendlog.v1.ChangeMembersResponse
-	(*MemberStatus)(nil),           // 115: mendlog.v1.MemberStatus
-	(*HandOverRequest)(nil),        // 116: mendlog.v1.HandOverRequest
-	(*HandOverResponse)(nil),       // 117: mendlog.v1.HandOverResponse
-	(*AllowFoundingRequest)(nil),   // 118: mendlog.v1.AllowFoundingRequest
-	(*AllowFoundingResponse)(nil),  // 119: mendlog.v1.AllowFoundingResponse
-	(*ScrubRequest)(nil),           // 120: mendlog.v1.ScrubRequest
-	(*ScrubResponse)(nil),          // 121: mendlog.v1.ScrubResponse
+	(*SetFrozen)(nil),              // 14: mendlog.v1.SetFrozen
+	(*CloseAccount)(nil),           // 15: mendlog.v1.CloseAccount
+	(*SetOverdraftLimit)(nil),      // 16: mendlog.v1.SetOverdraftLimit
+	(*SetBankStatus)(nil),          // 17: mendlog.v1.SetBankStatus
+	(*SetReceiving)(nil),           // 18: mendlog.v1.SetReceiving
+	(*SetNetDebitCap)(nil),         // 19: mendlog.v1.SetNetDebitCap
+	(*SetAccountRange)(nil),        // 20: mendlog.v1.SetAccountRange
+	(*CloseCycle)(nil),             // 21: mendlog.v1.CloseCycle
+	(*SettleCycle)(nil),            // 22: mendlog.v1.SettleCycle
+	(*RaiseLevel)(nil),             // 23: mendlog.v1.RaiseLevel
+	(*Archived)(nil),               // 24: mendlog.v1.Archived
+	(*AcceptArchiveLoss)(nil),      // 25: mendlog.v1.AcceptArchiveLoss
+	(*Restored)(nil),               // 26: mendlog.v1.Restored
+	(*GaveUp)(nil),                 // 27: mendlog.v1.GaveUp
+	(*Open)(nil),                   // 28: mendlog.v1.Open
+	(*BeginLoading)(nil),           // 29: mendlog.v1.BeginLoading
+	(*EndLoading)(nil),             // 30: mendlog.v1.EndLoading
+	(*SetIdWindow)(nil),            // 31: mendlog.v1.SetIdWindow
+	(*MoveHorizon)(nil),            // 32: mendlog.v1.MoveHorizon
+	(*AllowDates)(nil),             // 33: mendlog.v1.AllowDates
+	(*DropStore)(nil),              // 34: mendlog.v1.DropStore
+	(*Members)(nil),                // 35: mendlog.v1.Members
+	(*Place)(nil),                  // 36: mendlog.v1.Place
+	(*Machines)(nil),               // 37: mendlog.v1.Machines
+	(*MemberMachine)(nil),          // 38: mendlog.v1.MemberMachine
+	(*MemberAddress)(nil),          // 39: mendlog.v1.MemberAddress
+	(*MemberKey)(nil),              // 40: mendlog.v1.MemberKey
+	(*AcceptDisks)(nil),            // 41: mendlog.v1.AcceptDisks
+	(*RecordStore)(nil),            // 42: mendlog.v1.RecordStore
+	(*StoreRecord)(nil),            // 43: mendlog.v1.StoreRecord
+	(*SetAccess)(nil),              // 44: mendlog.v1.SetAccess
+	(*RequireApproval)(nil),        // 45: mendlog.v1.RequireApproval
+	(*WithdrawProposal)(nil),       // 46: mendlog.v1.WithdrawProposal
+	(*SetLimit)(nil),               // 47: mendlog.v1.SetLimit
+	(*CreateAccountsRequest)(nil),  // 48: mendlog.v1.CreateAccountsRequest
+	(*CreateTransfersRequest)(nil), // 49: mendlog.v1.CreateTransfersRequest
+	(*ApplyControlsRequest)(nil),   // 50: mendlog.v1.ApplyControlsRequest
+	(*ProposeRequest)(nil),         // 51: mendlog.v1.ProposeRequest
+	(*ApproveRequest)(nil),         // 52: mendlog.v1.ApproveRequest
+	(*Proposal)(nil),               // 53: mendlog.v1.Proposal
+	(*ListProposalsRequest)(nil),   // 54: mendlog.v1.ListProposalsRequest
+	(*ListProposalsResponse)(nil),  // 55: mendlog.v1.ListProposalsResponse
+	(*WriteResponse)(nil),          // 56: mendlog.v1.WriteResponse
+	(*Repeat)(nil),                 // 57: mendlog.v1.Repeat
+	(*CheckTransfersRequest)(nil),  // 58: mendlog.v1.CheckTransfersRequest
+	(*CheckTransfersResponse)(nil), // 59: mendlog.v1.CheckTransfersResponse
+	(*Entry)(nil),                  // 60: mendlog.v1.Entry
+	(*GetAccountsRequest)(nil),     // 61: mendlog.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),    // 62: mendlog.v1.GetAccountsResponse
+	(*GetTransfersRequest)(nil),    // 63: mendlog.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 64: mendlog.v1.GetTransfersResponse
+	(*ForgottenIds)(nil),           // 65: mendlog.v1.ForgottenIds
+	(*Hold)(nil),                   // 66: mendlog.v1.Hold
+	(*GetHoldsRequest)(nil),        // 67: mendlog.v1.GetHoldsRequest
+	(*GetHoldsResponse)(nil),       // 68: mendlog.v1.GetHoldsResponse
+	(*ListOpenHoldsRequest)(nil),   // 69: mendlog.v1.ListOpenHoldsRequest
+	(*ListOpenHoldsResponse)(nil),  // 70: mendlog.v1.ListOpenHoldsResponse
+	(*ListAccountsRequest)(nil),    // 71: mendlog.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 72: mendlog.v1.ListAccountsResponse
+	(*GetLogPositionRequest)(nil),  // 73: mendlog.v1.GetLogPositionRequest
+	(*GetLogPositionResponse)(nil), // 74: mendlog.v1.GetLogPositionResponse
+	(*GetStatementRequest)(nil),    // 75: mendlog.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),   // 76: mendlog.v1.GetStatementResponse
+	(*GetLimitsRequest)(nil),       // 77: mendlog.v1.GetLimitsRequest
+	(*GetLimitsResponse)(nil),      // 78: mendlog.v1.GetLimitsResponse
+	(*BankLimits)(nil),             // 79: mendlog.v1.BankLimits
+	(*LimitValue)(nil),             // 80: mendlog.v1.LimitValue
+	(*Totals)(nil),                 // 81: mendlog.v1.Totals
+	(*GetPositionsRequest)(nil),    // 82: mendlog.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),   // 83: mendlog.v1.GetPositionsResponse
+	(*BankState)(nil),              // 84: mendlog.v1.BankState
+	(*Debt)(nil),                   // 85: mendlog.v1.Debt
+	(*BankPosition)(nil),           // 86: mendlog.v1.BankPosition
+	(*GetCycleRequest)(nil),        // 87: mendlog.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),       // 88: mendlog.v1.GetCycleResponse
+	(*GetReturnableRequest)(nil),   // 89: mendlog.v1.GetReturnableRequest
+	(*GetReturnableResponse)(nil),  // 90: mendlog.v1.GetReturnableResponse
+	(*ReadLogRequest)(nil),         // 91: mendlog.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),        // 92: mendlog.v1.ReadLogResponse
+	(*SearchLogRequest)(nil),       // 93: mendlog.v1.SearchLogRequest
+	(*SearchLogResponse)(nil),      // 94: mendlog.v1.SearchLogResponse
+	(*GetIncarnationRequest)(nil),  // 95: mendlog.v1.GetIncarnationRequest
+	(*GetIncarnationResponse)(nil), // 96: mendlog.v1.GetIncarnationResponse
+	(*GetReceiptRequest)(nil),      // 97: mendlog.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),     // 98: mendlog.v1.GetReceiptResponse
+	(*GetConsistencyRequest)(nil),  // 99: mendlog.v1.GetConsistencyRequest
+	(*GetConsistencyResponse)(nil), // 100: mendlog.v1.GetConsistencyResponse
+	(*GetStatusRequest)(nil),       // 101: mendlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 102: mendlog.v1.GetStatusResponse
+	(*LoadingStatus)(nil),          // 103: mendlog.v1.LoadingStatus
+	(*ArchiveStatus)(nil),          // 104: mendlog.v1.ArchiveStatus
+	(*StoreStatus)(nil),            // 105: mendlog.v1.StoreStatus
+	(*CatchUp)(nil),                // 106: mendlog.v1.CatchUp
+	(*PeerStatus)(nil),             // 107: mendlog.v1.PeerStatus
+	(*GetStateHashRequest)(nil),    // 108: mendlog.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),   // 109: mendlog.v1.GetStateHashResponse
+	(*Wait)(nil),                   // 110: mendlog.v1.Wait
+	(*EndWaitRequest)(nil),         // 111: mendlog.v1.EndWaitRequest
+	(*EndWaitResponse)(nil),        // 112: mendlog.v1.EndWaitResponse
+	(*ChangeMembersRequest)(nil),   // 113: mendlog.v1.ChangeMembersRequest
+	(*Replacement)(nil),            // 114: mendlog.v1.Replacement
+	(*ChangeMembersResponse)(nil),  // 115: mendlog.v1.ChangeMembersResponse
+	(*MemberStatus)(nil),           // 116: mendlog.v1.MemberStatus
+	(*HandOverRequest)(nil),        // 117: mendlog.v1.HandOverRequest
+	(*HandOverResponse)(nil),       // 118: mendlog.v1.HandOverResponse
+	(*AllowFoundingRequest)(nil),   // 119: mendlog.v1.AllowFoundingRequest
+	(*AllowFoundingResponse)(nil),  // 120: mendlog.v1.AllowFoundingResponse
+	(*ScrubRequest)(nil),           // 121: mendlog.v1.ScrubRequest
+	(*ScrubResponse)(nil),          // 122: mendlog.v1.ScrubResponse
 }
 var file_mendlog_v1_ledger_proto_depIdxs = []int32{
 	8,   // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
 	0,   // 1: mendlog.v1.Transfer.kind:type_name -> mendlog.v1.TransferKind
 	11,  // 2: mendlog.v1.Transfer.original:type_name -> mendlog.v1.Original
-	46,  // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
-	30,  // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
-	31,  // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
-	23,  // 6: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
-	24,  // 7: mendlog.v1.Control.accept_archive_loss:type_name -> mendlog.v1.AcceptArchiveLoss
-	25,  // 8: mendlog.v1.Control.restored:type_name -> mendlog.v1.Restored
-	26,  // 9: mendlog.v1.Control.gave_up:type_name -> mendlog.v1.GaveUp
-	27,  // 10: mendlog.v1.Control.open:type_name -> mendlog.v1.Open
+	47,  // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
+	31,  // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
+	32,  // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
+	24,  // 6: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
+	25,  // 7: mendlog.v1.Control.accept_archive_loss:type_name -> mendlog.v1.AcceptArchiveLoss
+	26,  // 8: mendlog.v1.Control.restored:type_name -> mendlog.v1.Restored
+	27,  // 9: mendlog.v1.Control.gave_up:type_name -> mendlog.v1.GaveUp
+	28,  // 10: mendlog.v1.Control.open:type_name -> mendlog.v1.Open
 	13,  // 11: mendlog.v1.Control.freeze_account:type_name -> mendlog.v1.FreezeAccount
-	14,  // 12: mendlog.v1.Control.close_account:type_name -> mendlog.v1.CloseAccount
-	15,  // 13: mendlog.v1.Control.set_overdraft_limit:type_name -> mendlog.v1.SetOverdraftLimit
-	16,  // 14: mendlog.v1.Control.set_bank_status:type_name -> mendlog.v1.SetBankStatus
-	18,  // 15: mendlog.v1.Control.set_net_debit_cap:type_name -> mendlog.v1.SetNetDebitCap
-	20,  // 16: mendlog.v1.Control.close_cycle:type_name -> mendlog.v1.CloseCycle
-	22,  // 17: mendlog.v1.Control.raise_level:type_name -> mendlog.v1.RaiseLevel
-	19,  // 18: mendlog.v1.Control.set_account_range:type_name -> mendlog.v1.SetAccountRange
-	32,  // 19: mendlog.v1.Control.allow_dates:type_name -> mendlog.v1.AllowDates
-	17,  // 20: mendlog.v1.Control.set_receiving:type_name -> mendlog.v1.SetReceiving
-	41,  // 21: mendlog.v1.Control.record_store:type_name -> mendlog.v1.RecordStore
-	33,  // 22: mendlog.v1.Control.drop_store:type_name -> mendlog.v1.DropStore
-	40,  // 23: mendlog.v1.Control.accept_disks:type_name -> mendlog.v1.AcceptDisks
-	34,  // 24: mendlog.v1.Control.members:type_name -> mendlog.v1.Members
-	38,  // 25: mendlog.v1.Control.member_address:type_name -> mendlog.v1.MemberAddress
-	39,  // 26: mendlog.v1.Control.member_key:type_name -> mendlog.v1.MemberKey
-	36,  // 27: mendlog.v1.Control.machines:type_name -> mendlog.v1.Machines
-	43,  // 28: mendlog.v1.Control.set_access:type_name -> mendlog.v1.SetAccess
-	44,  // 29: mendlog.v1.Control.require_approval:type_name -> mendlog.v1.RequireApproval
-	45,  // 30: mendlog.v1.Control.withdraw_proposal:type_name -> mendlog.v1.WithdrawProposal
-	21,  // 31: mendlog.v1.Control.settle_cycle:type_name -> mendlog.v1.SettleCycle
-	28,  // 32: mendlog.v1.Control.begin_loading:type_name -> mendlog.v1.BeginLoading
-	29,  // 33: mendlog.v1.Control.end_loading:type_name -> mendlog.v1.EndLoading
-	1,   // 34: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
-	35,  // 35: mendlog.v1.Members.places:type_name -> mendlog.v1.Place
-	37,  // 36: mendlog.v1.Machines.members:type_name -> mendlog.v1.MemberMachine
-	42,  // 37: mendlog.v1.RecordStore.record:type_name -> mendlog.v1.StoreRecord
-	2,   // 38: mendlog.v1.StoreRecord.state:type_name -> mendlog.v1.StoreState
-	3,   // 39: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
-	8,   // 40: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
-	10,  // 41: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
-	12,  // 42: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
-	8,   // 43: mendlog.v1.ProposeRequest.accounts:type_name -> mendlog.v1.Account
-	10,  // 44: mendlog.v1.ProposeRequest.transfers:type_name -> mendlog.v1.Transfer
-	12,  // 45: mendlog.v1.ProposeRequest.controls:type_name -> mendlog.v1.Control
-	52,  // 46: mendlog.v1.ListProposalsResponse.proposals:type_name -> mendlog.v1.Proposal
-	4,   // 47: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
-	56,  // 48: mendlog.v1.WriteResponse.repeats:type_name -> mendlog.v1.Repeat
-	5,   // 49: mendlog.v1.Repeat.kind:type_name -> mendlog.v1.RepeatKind
-	4,   // 50: mendlog.v1.Repeat.first_outcome:type_name -> mendlog.v1.Outcome
-	10,  // 51: mendlog.v1.CheckTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
-	56,  // 52: mendlog.v1.CheckTransfersResponse.repeats:type_name -> mendlog.v1.Repeat
-	4,   // 53: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
-	8,   // 54: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
-	10,  // 55: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
-	12,  // 56: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
-	10,  // 57: mendlog.v1.Entry.note:type_name -> mendlog.v1.Transfer
-	9,   // 58: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	59,  // 59: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
-	64,  // 60: mendlog.v1.GetTransfersResponse.forgotten:type_name -> mendlog.v1.ForgottenIds
-	6,   // 61: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
-	59,  // 62: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
-	65,  // 63: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	65,  // 64: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	9,   // 65: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	9,   // 66: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
-	59,  // 67: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
-	78,  // 68: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
-	79,  // 69: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
-	3,   // 70: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
-	83,  // 71: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
-	1,   // 72: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
-	85,  // 73: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
-	84,  // 74: mendlog.v1.BankState.debts:type_name -> mendlog.v1.Debt
-	80,  // 75: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
-	80,  // 76: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
-	11,  // 77: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
-	59,  // 78: mendlog.v1.GetReturnableResponse.returns:type_name -> mendlog.v1.Entry
-	59,  // 79: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
-	59,  // 80: mendlog.v1.SearchLogResponse.entries:type_name -> mendlog.v1.Entry
-	59,  // 81: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
-	7,   // 82: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
-	105, // 83: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
-	106, // 84: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
-	103, // 85: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
-	109, // 86: mendlog.v1.GetStatusResponse.wait:type_name -> mendlog.v1.Wait
-	115, // 87: mendlog.v1.GetStatusResponse.members:type_name -> mendlog.v1.MemberStatus
-	102, // 88: mendlog.v1.GetStatusResponse.loading:type_name -> mendlog.v1.LoadingStatus
-	104, // 89: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
-	42,  // 90: mendlog.v1.ArchiveStatus.recorded_stores:type_name -> mendlog.v1.StoreRecord
-	7,   // 91: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
-	113, // 92: mendlog.v1.ChangeMembersRequest.replace:type_name -> mendlog.v1.Replacement
-	47,  // 93: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
-	48,  // 94: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	48,  // 95: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	49,  // 96: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
-	50,  // 97: mendlog.v1.LedgerService.Propose:input_type -> mendlog.v1.ProposeRequest
-	51,  // 98: mendlog.v1.LedgerService.Approve:input_type -> mendlog.v1.ApproveRequest
-	53,  // 99: mendlog.v1.LedgerService.ListProposals:input_type -> mendlog.v1.ListProposalsRequest
-	60,  // 100: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
-	62,  // 101: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
-	57,  // 102: mendlog.v1.LedgerService.CheckTransfers:input_type -> mendlog.v1.CheckTransfersRequest
-	66,  // 103: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
-	68,  // 104: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
-	70,  // 105: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
-	72,  // 106: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
-	74,  // 107: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
-	76,  // 108: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
-	81,  // 109: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
-	86,  // 110: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
-	88,  // 111: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
-	90,  // 112: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
-	90,  // 113: mendlog.v1.LedgerService.GetLogPage:input_type -> mendlog.v1.ReadLogRequest
-	92,  // 114: mendlog.v1.LedgerService.SearchLog:input_type -> mendlog.v1.SearchLogRequest
-	94,  // 115: mendlog.v1.LedgerService.GetIncarnation:input_type -> mendlog.v1.GetIncarnationRequest
-	96,  // 116: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
-	98,  // 117: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
-	100, // 118: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
-	107, // 119: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
-	120, // 120: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
-	110, // 121: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
-	116, // 122: mendlog.v1.ReplicaService.HandOver:input_type -> mendlog.v1.HandOverRequest
-	112, // 123: mendlog.v1.ReplicaService.ChangeMembers:input_type -> mendlog.v1.ChangeMembersRequest
-	118, // 124: mendlog.v1.ReplicaService.AllowFounding:input_type -> mendlog.v1.AllowFoundingRequest
-	55,  // 125: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
-	55,  // 126: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
-	55,  // 127: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
-	55,  // 128: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
-	55,  // 129: mendlog.v1.LedgerService.Propose:output_type -> mendlog.v1.WriteResponse
-	55,  // 130: mendlog.v1.LedgerService.Approve:output_type -> mendlog.v1.WriteResponse
-	54,  // 131: mendlog.v1.LedgerService.ListProposals:output_type -> mendlog.v1.ListProposalsResponse
-	61,  // 132: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
-	63,  // 133: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
-	58,  // 134: mendlog.v1.LedgerService.CheckTransfers:output_type -> mendlog.v1.CheckTransfersResponse
-	67,  // 135: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
-	69,  // 136: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
-	71,  // 137: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
-	73,  // 138: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
-	75,  // 139: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
-	77,  // 140: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
-	82,  // 141: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
-	87,  // 142: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
-	89,  // 143: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
-	91,  // 144: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
-	91,  // 145: mendlog.v1.LedgerService.GetLogPage:output_type -> mendlog.v1.ReadLogResponse
-	93,  // 146: mendlog.v1.LedgerService.SearchLog:output_type -> mendlog.v1.SearchLogResponse
-	95,  // 147: mendlog.v1.LedgerService.GetIncarnation:output_type -> mendlog.v1.GetIncarnationResponse
-	97,  // 148: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
-	99,  // 149: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
-	101, // 150: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
-	108, // 151: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
-	121, // 152: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
-	111, // 153: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
-	117, // 154: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
-	114, // 155: mendlog.v1.ReplicaService.ChangeMembers:output_type -> mendlog.v1.ChangeMembersResponse
-	119, // 156: mendlog.v1.ReplicaService.AllowFounding:output_type -> mendlog.v1.AllowFoundingResponse
-	125, // [125:157] is the sub-list for method output_type
-	93,  // [93:125] is the sub-list for method input_type
-	93,  // [93:93] is the sub-list for extension type_name
-	93,  // [93:93] is the sub-list for extension extendee
-	0,   // [0:93] is the sub-list for field type_name
+	14,  // 12: mendlog.v1.Control.set_frozen:type_name -> mendlog.v1.SetFrozen
+	15,  // 13: mendlog.v1.Control.close_account:type_name -> mendlog.v1.CloseAccount
+	16,  // 14: mendlog.v1.Control.set_overdraft_limit:type_name -> mendlog.v1.SetOverdraftLimit
+	17,  // 15: mendlog.v1.Control.set_bank_status:type_name -> mendlog.v1.SetBankStatus
+	19,  // 16: mendlog.v1.Control.set_net_debit_cap:type_name -> mendlog.v1.SetNetDebitCap
+	21,  // 17: mendlog.v1.Control.close_cycle:type_name -> mendlog.v1.CloseCycle
+	23,  // 18: mendlog.v1.Control.raise_level:type_name -> mendlog.v1.RaiseLevel
+	20,  // 19: mendlog.v1.Control.set_account_range:type_name -> mendlog.v1.SetAccountRange
+	33,  // 20: mendlog.v1.Control.allow_dates:type_name -> mendlog.v1.AllowDates
+	18,  // 21: mendlog.v1.Control.set_receiving:type_name -> mendlog.v1.SetReceiving
+	42,  // 22: mendlog.v1.Control.record_store:type_name -> mendlog.v1.RecordStore
+	34,  // 23: mendlog.v1.Control.drop_store:type_name -> mendlog.v1.DropStore
+	41,  // 24: mendlog.v1.Control.accept_disks:type_name -> mendlog.v1.AcceptDisks
+	35,  // 25: mendlog.v1.Control.members:type_name -> mendlog.v1.Members
+	39,  // 26: mendlog.v1.Control.member_address:type_name -> mendlog.v1.MemberAddress
+	40,  // 27: mendlog.v1.Control.member_key:type_name -> mendlog.v1.MemberKey
+	37,  // 28: mendlog.v1.Control.machines:type_name -> mendlog.v1.Machines
+	44,  // 29: mendlog.v1.Control.set_access:type_name -> mendlog.v1.SetAccess
+	45,  // 30: mendlog.v1.Control.require_approval:type_name -> mendlog.v1.RequireApproval
+	46,  // 31: mendlog.v1.Control.withdraw_proposal:type_name -> mendlog.v1.WithdrawProposal
+	22,  // 32: mendlog.v1.Control.settle_cycle:type_name -> mendlog.v1.SettleCycle
+	29,  // 33: mendlog.v1.Control.begin_loading:type_name -> mendlog.v1.BeginLoading
+	30,  // 34: mendlog.v1.Control.end_loading:type_name -> mendlog.v1.EndLoading
+	1,   // 35: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
+	36,  // 36: mendlog.v1.Members.places:type_name -> mendlog.v1.Place
+	38,  // 37: mendlog.v1.Machines.members:type_name -> mendlog.v1.MemberMachine
+	43,  // 38: mendlog.v1.RecordStore.record:type_name -> mendlog.v1.StoreRecord
+	2,   // 39: mendlog.v1.StoreRecord.state:type_name -> mendlog.v1.StoreState
+	3,   // 40: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
+	8,   // 41: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
+	10,  // 42: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
+	12,  // 43: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
+	8,   // 44: mendlog.v1.ProposeRequest.accounts:type_name -> mendlog.v1.Account
+	10,  // 45: mendlog.v1.ProposeRequest.transfers:type_name -> mendlog.v1.Transfer
+	12,  // 46: mendlog.v1.ProposeRequest.controls:type_name -> mendlog.v1.Control
+	53,  // 47: mendlog.v1.ListProposalsResponse.proposals:type_name -> mendlog.v1.Proposal
+	4,   // 48: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
+	57,  // 49: mendlog.v1.WriteResponse.repeats:type_name -> mendlog.v1.Repeat
+	5,   // 50: mendlog.v1.Repeat.kind:type_name -> mendlog.v1.RepeatKind
+	4,   // 51: mendlog.v1.Repeat.first_outcome:type_name -> mendlog.v1.Outcome
+	10,  // 52: mendlog.v1.CheckTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
+	57,  // 53: mendlog.v1.CheckTransfersResponse.repeats:type_name -> mendlog.v1.Repeat
+	4,   // 54: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
+	8,   // 55: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
+	10,  // 56: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
+	12,  // 57: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
+	10,  // 58: mendlog.v1.Entry.note:type_name -> mendlog.v1.Transfer
+	9,   // 59: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	60,  // 60: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
+	65,  // 61: mendlog.v1.GetTransfersResponse.forgotten:type_name -> mendlog.v1.ForgottenIds
+	6,   // 62: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
+	60,  // 63: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
+	66,  // 64: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	66,  // 65: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	9,   // 66: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	9,   // 67: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
+	60,  // 68: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
+	79,  // 69: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
+	80,  // 70: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
+	3,   // 71: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
+	84,  // 72: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
+	1,   // 73: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
+	86,  // 74: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
+	85,  // 75: mendlog.v1.BankState.debts:type_name -> mendlog.v1.Debt
+	81,  // 76: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
+	81,  // 77: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
+	11,  // 78: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
+	60,  // 79: mendlog.v1.GetReturnableResponse.returns:type_name -> mendlog.v1.Entry
+	60,  // 80: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
+	60,  // 81: mendlog.v1.SearchLogResponse.entries:type_name -> mendlog.v1.Entry
+	60,  // 82: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
+	7,   // 83: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
+	106, // 84: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
+	107, // 85: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
+	104, // 86: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
+	110, // 87: mendlog.v1.GetStatusResponse.wait:type_name -> mendlog.v1.Wait
+	116, // 88: mendlog.v1.GetStatusResponse.members:type_name -> mendlog.v1.MemberStatus
+	103, // 89: mendlog.v1.GetStatusResponse.loading:type_name -> mendlog.v1.LoadingStatus
+	105, // 90: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
+	43,  // 91: mendlog.v1.ArchiveStatus.recorded_stores:type_name -> mendlog.v1.StoreRecord
+	7,   // 92: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
+	114, // 93: mendlog.v1.ChangeMembersRequest.replace:type_name -> mendlog.v1.Replacement
+	48,  // 94: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
+	49,  // 95: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	49,  // 96: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	50,  // 97: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
+	51,  // 98: mendlog.v1.LedgerService.Propose:input_type -> mendlog.v1.ProposeRequest
+	52,  // 99: mendlog.v1.LedgerService.Approve:input_type -> mendlog.v1.ApproveRequest
+	54,  // 100: mendlog.v1.LedgerService.ListProposals:input_type -> mendlog.v1.ListProposalsRequest
+	61,  // 101: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
+	63,  // 102: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
+	58,  // 103: mendlog.v1.LedgerService.CheckTransfers:input_type -> mendlog.v1.CheckTransfersRequest
+	67,  // 104: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
+	69,  // 105: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
+	71,  // 106: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
+	73,  // 107: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
+	75,  // 108: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
+	77,  // 109: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
+	82,  // 110: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
+	87,  // 111: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
+	89,  // 112: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
+	91,  // 113: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
+	91,  // 114: mendlog.v1.LedgerService.GetLogPage:input_type -> mendlog.v1.ReadLogRequest
+	93,  // 115: mendlog.v1.LedgerService.SearchLog:input_type -> mendlog.v1.SearchLogRequest
+	95,  // 116: mendlog.v1.LedgerService.GetIncarnation:input_type -> mendlog.v1.GetIncarnationRequest
+	97,  // 117: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
+	99,  // 118: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
+	101, // 119: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
+	108, // 120: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
+	121, // 121: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
+	111, // 122: mendlog.v1.ReplicaService.EndWait:input_type -> mendlog.v1.EndWaitRequest
+	117, // 123: mendlog.v1.ReplicaService.HandOver:input_type -> mendlog.v1.HandOverRequest
+	113, // 124: mendlog.v1.ReplicaService.ChangeMembers:input_type -> mendlog.v1.ChangeMembersRequest
+	119, // 125: mendlog.v1.ReplicaService.AllowFounding:input_type -> mendlog.v1.AllowFoundingRequest
+	56,  // 126: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
+	56,  // 127: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
+	56,  // 128: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
+	56,  // 129: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
+	56,  // 130: mendlog.v1.LedgerService.Propose:output_type -> mendlog.v1.WriteResponse
+	56,  // 131: mendlog.v1.LedgerService.Approve:output_type -> mendlog.v1.WriteResponse
+	55,  // 132: mendlog.v1.LedgerService.ListProposals:output_type -> mendlog.v1.ListProposalsResponse
+	62,  // 133: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
+	64,  // 134: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
+	59,  // 135: mendlog.v1.LedgerService.CheckTransfers:output_type -> mendlog.v1.CheckTransfersResponse
+	68,  // 136: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
+	70,  // 137: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
+	72,  // 138: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
+	74,  // 139: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
+	76,  // 140: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
+	78,  // 141: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
+	83,  // 142: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
+	88,  // 143: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
+	90,  // 144: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
+	92,  // 145: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
+	92,  // 146: mendlog.v1.LedgerService.GetLogPage:output_type -> mendlog.v1.ReadLogResponse
+	94,  // 147: mendlog.v1.LedgerService.SearchLog:output_type -> mendlog.v1.SearchLogResponse
+	96,  // 148: mendlog.v1.LedgerService.GetIncarnation:output_type -> mendlog.v1.GetIncarnationResponse
+	98,  // 149: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
+	100, // 150: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
+	102, // 151: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
+	109, // 152: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
+	122, // 153: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
+	112, // 154: mendlog.v1.ReplicaService.EndWait:output_type -> mendlog.v1.EndWaitResponse
+	118, // 155: mendlog.v1.ReplicaService.HandOver:output_type -> mendlog.v1.HandOverResponse
+	115, // 156: mendlog.v1.ReplicaService.ChangeMembers:output_type -> mendlog.v1.ChangeMembersResponse
+	120, // 157: mendlog.v1.ReplicaService.AllowFounding:output_type -> mendlog.v1.AllowFoundingResponse
+	126, // [126:158] is the sub-list for method output_type
+	94,  // [94:126] is the sub-list for method input_type
+	94,  // [94:94] is the sub-list for extension type_name
+	94,  // [94:94] is the sub-list for extension extendee
+	0,   // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_mendlog_v1_ledger_proto_init() }
@@ -10676,6 +10764,7 @@ func file_mendlog_v1_ledger_proto_init() {
 		(*Control_GaveUp)(nil),
 		(*Control_Open)(nil),
 		(*Control_FreezeAccount)(nil),
+		(*Control_SetFrozen)(nil),
 		(*Control_CloseAccount)(nil),
 		(*Control_SetOverdraftLimit)(nil),
 		(*Control_SetBankStatus)(nil),
@@ -10699,45 +10788,46 @@ func file_mendlog_v1_ledger_proto_init() {
 		(*Control_BeginLoading)(nil),
 		(*Control_EndLoading)(nil),
 	}
-	file_mendlog_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[6].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{
+	file_mendlog_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[39].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[41].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{
 		(*Entry_Account)(nil),
 		(*Entry_Transfer)(nil),
 		(*Entry_Control)(nil),
 		(*Entry_Note)(nil),
 	}
-	file_mendlog_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[56].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[55].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[57].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[60].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[62].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[66].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[68].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[70].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[73].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[77].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[61].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[63].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[67].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[69].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[71].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[74].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[78].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[82].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[84].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[87].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[79].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[83].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[85].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[88].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[93].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[97].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[104].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[108].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[89].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[94].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[98].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[105].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[109].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[111].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[110].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[112].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mendlog_v1_ledger_proto_rawDesc), len(file_mendlog_v1_ledger_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   114,
+			NumMessages:   115,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

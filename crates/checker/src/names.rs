@@ -119,6 +119,7 @@ impl Names {
             | Control::RequireApproval { .. }
             | Control::WithdrawProposal(_)
             | Control::FreezeAccount { .. }
+            | Control::SetFrozen { .. }
             | Control::CloseAccount(_)
             | Control::SetOverdraftLimit { .. }
             | Control::SetBankStatus { .. }

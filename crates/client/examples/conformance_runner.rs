@@ -335,6 +335,11 @@ fn control(with: &Value) -> Control {
             debits: with["debits"] == true,
             credits: with["credits"] == true,
         },
+        "set_frozen" => Control::SetFrozen {
+            account: account_id(&with["account"]),
+            debits: with["debits"].as_bool(),
+            credits: with["credits"].as_bool(),
+        },
         "close_account" => Control::CloseAccount {
             account: account_id(&with["account"]),
         },

@@ -170,6 +170,15 @@ pub enum Control {
         /// Whether money is stopped from entering the account.
         credits: bool,
     },
+    /// Like [`Self::FreezeAccount`], but a side that is `None` stays as it is. It needs level 7.
+    SetFrozen {
+        /// The account.
+        account: AccountId,
+        /// Whether money is stopped from leaving the account.
+        debits: Option<bool>,
+        /// Whether money is stopped from entering the account.
+        credits: Option<bool>,
+    },
     /// Closes an account permanently. Its balance must be 0, and it must have no open holds.
     CloseAccount {
         /// The account.

@@ -72,6 +72,12 @@ impl Control {
             | Self::SetBankStatus { bank: 0, .. }
             | Self::SetAccountRange { bank: 0, .. }
             | Self::SetNetDebitCap { bank: 0, .. } => require(false, "a bank's number cannot be 0"),
+            Self::SetFrozen {
+                debits, credits, ..
+            } => require(
+                debits.is_some() || credits.is_some(),
+                "give debits or credits",
+            ),
             Self::SetReceiving {
                 firm_only,
                 signed_off,

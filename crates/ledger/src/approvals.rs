@@ -34,6 +34,7 @@ impl Control {
             Self::RequireApproval { is_required } => !is_required,
             // These stop payments or let them go on, and an emergency cannot wait.
             Self::FreezeAccount { .. }
+            | Self::SetFrozen { .. }
             | Self::CloseAccount(_)
             | Self::SetReceiving { .. }
             | Self::WithdrawProposal(_) => false,

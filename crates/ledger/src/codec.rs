@@ -68,6 +68,7 @@ const RAISE_LEVEL: u8 = 16;
 const SET_ACCOUNT_RANGE: u8 = 17;
 const ALLOW_DATES: u8 = 18;
 const SET_RECEIVING: u8 = 19;
+const SET_FROZEN: u8 = 20;
 const RECORD_STORE: u8 = 30;
 const DROP_STORE: u8 = 31;
 const ACCEPT_DISKS: u8 = 35;
@@ -171,7 +172,7 @@ impl Operation {
             [CONTROL, SET_ACCOUNT_RANGE | ALLOW_DATES | SET_RECEIVING, ..] => false,
             [CONTROL, RECORD_STORE | DROP_STORE | ACCEPT_DISKS, ..] => false,
             [CONTROL, MEMBERS..=MEMBER_KEY, ..] => false,
-            [CONTROL, GAVE_UP | SETTLE_CYCLE, ..] => false,
+            [CONTROL, GAVE_UP | SETTLE_CYCLE | SET_FROZEN, ..] => false,
             [CONTROL, BEGIN_LOADING | END_LOADING, ..] => false,
             [CONTROL, SET_ACCESS..=WITHDRAW_PROPOSAL, ..] => false,
             [CONTROL, RAISE_LEVEL, level] => Level(level) > Level::NEWEST,

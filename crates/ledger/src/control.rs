@@ -114,6 +114,16 @@ pub enum Control {
         /// Whether payments and holds to the account are refused.
         credits: bool,
     },
+    /// Freezes or unfreezes the sides of an account that it names. A side that is `None` stays as it is, so
+    /// two senders who each change one side cannot undo each other.
+    SetFrozen {
+        /// The account.
+        account: AccountId,
+        /// Whether payments and holds from the account are refused.
+        debits: Option<bool>,
+        /// Whether payments and holds to the account are refused.
+        credits: Option<bool>,
+    },
     /// Permanently closes an account that has a zero balance and no funds on hold.
     CloseAccount(AccountId),
     /// Changes an account's overdraft limit. The new limit may be lower than the account's current
@@ -191,6 +201,7 @@ impl Control {
             Self::SetAccountRange { .. } | Self::AllowDates { .. } => Level::SAFEGUARDS,
             Self::Members(_) | Self::MemberAddress { .. } | Self::MemberKey(_) => Level::V4,
             Self::GaveUp(_) => Level::V4,
+            Self::SetFrozen { .. } => Level::V7,
             Self::Machines(_) | Self::SettleCycle(_) => Level::V6,
             Self::BeginLoading { .. } | Self::EndLoading => Level::V6,
             Self::Restored(it) if it.cursors != CursorLimits::NONE => Level::SAFEGUARDS,
@@ -235,6 +246,7 @@ impl Control {
     pub fn account(&self) -> Option<AccountId> {
         match *self {
             Self::FreezeAccount { account, .. }
+            | Self::SetFrozen { account, .. }
             | Self::CloseAccount(account)
             | Self::SetOverdraftLimit { account, .. } => Some(account),
             Self::SetLimit(_)

@@ -94,6 +94,10 @@ impl Operation {
             Self::Control(Control::SetReceiving { bank, .. }) => {
                 (bank.0 == 0).then_some("set_receiving.bank must be set by the operator")
             }
+            Self::Control(Control::SetFrozen {
+                debits, credits, ..
+            }) => (debits.is_none() && credits.is_none())
+                .then_some("set_frozen must have debits or credits"),
             Self::Control(Control::SetBankStatus { bank, .. }) => {
                 (bank.0 == 0).then_some("set_bank_status.bank must not be 0")
             }

@@ -210,6 +210,11 @@ fn controls(rng: &mut Rng, now: Timestamp) -> Vec<Control> {
             debits: rng.bool(),
             credits: rng.bool(),
         },
+        Control::SetFrozen {
+            account,
+            debits: rng.bool().then(|| rng.bool()),
+            credits: rng.bool().then(|| rng.bool()),
+        },
         Control::CloseAccount(account),
         Control::SetOverdraftLimit {
             account,

@@ -26,6 +26,11 @@ def freeze_account(account: int, *, debits: bool, credits: bool) -> api.Control:
     return api.Control(freeze_account=api.FreezeAccount(account=account, debits=debits, credits=credits))
 
 
+def set_frozen(account: int, *, debits: bool | None = None, credits: bool | None = None) -> api.Control:
+    """Freezes or unfreezes the sides of an account that it names. One that is left out stays as it is. From level 7."""
+    return api.Control(set_frozen=api.SetFrozen(account=account, debits=debits, credits=credits))
+
+
 def close_account(account: int) -> api.Control:
     """Closes an account permanently. It must have no balance, and no open hold that debits it."""
     return api.Control(close_account=api.CloseAccount(account=account))

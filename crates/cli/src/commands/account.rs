@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use mendlog_client::{Account, AccountId, Change, Control, MAX_ITEMS, MAX_LIST_ITEMS, Outcome};
+use mendlog_client::{
+    Account, AccountId, AccountState, Change, Control, Error as ClientError, MAX_ITEMS,
+    MAX_LIST_ITEMS, Outcome,
+};
 use serde::Serialize;
 
 use super::controls::Controlling;
@@ -197,16 +200,34 @@ pub async fn run(args: Args) -> Result {
 }
 
 impl Sides {
-    /// A control sets both sides, so one that is not named is first read from the ledger.
     async fn set_frozen(self, is_frozen: bool) -> Result {
-        let mut states = BTreeMap::new();
-        if self.debits != self.credits {
-            let client = self.accounts.controlling.cluster.client()?;
-            for ids in self.accounts.ids.chunks(MAX_ITEMS) {
-                let found = client.accounts(ids).await?;
-                states.extend(found.into_iter().map(|it| (it.account.id, it)));
-            }
+        let controlling = &self.accounts.controlling;
+        if self.debits == self.credits || controlling.proposes() {
+            return self.set_both(is_frozen, BTreeMap::new()).await;
         }
+        let client = controlling.cluster.client()?;
+        let controls =
+            Vec::from_iter(self.accounts.ids.iter().map(|&account| Control::SetFrozen {
+                account,
+                debits: self.debits.then_some(is_frozen),
+                credits: self.credits.then_some(is_frozen),
+            }));
+        match client.apply_controls(controls.clone()).await {
+            // Below level 7 a control sets both sides, so the other is read from the ledger.
+            Err(ClientError::Precondition(_) | ClientError::Invalid(_)) => {
+                let mut states = BTreeMap::new();
+                for ids in self.accounts.ids.chunks(MAX_ITEMS) {
+                    let found = client.accounts(ids).await?;
+                    states.extend(found.into_iter().map(|it| (it.account.id, it)));
+                }
+                self.set_both(is_frozen, states).await
+            }
+            receipts => self.accounts.controlling.report(controls, &receipts?),
+        }
+    }
+
+    /// Sets both sides of each account. One that is not named is set as `states` has it, if that has the account.
+    async fn set_both(self, is_frozen: bool, states: BTreeMap<AccountId, AccountState>) -> Result {
         let control = |account| {
             let state = states.get(&account);
             let kept = |is_named: bool| state.filter(|_| !is_named);

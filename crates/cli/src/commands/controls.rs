@@ -36,9 +36,9 @@ impl Controlling {
         self.proposing.propose
     }
 
-    /// Prints the result of a control that the command has sent itself.
-    pub fn report(self, control: Control, receipts: &Receipts) -> Result {
-        report(vec![control], receipts, self.format)
+    /// Prints the results of controls that the command has sent itself.
+    pub fn report(self, controls: Vec<Control>, receipts: &Receipts) -> Result {
+        report(controls, receipts, self.format)
     }
 
     /// [Applies](apply) the controls, or proposes them.
@@ -210,6 +210,20 @@ pub fn describe(control: &Control) -> String {
             (false, true) => format!("account {account} frozen for credits only"),
             (false, false) => format!("account {account} unfrozen"),
         },
+        Control::SetFrozen {
+            account,
+            debits,
+            credits,
+        } => {
+            let describe = |side, is_frozen| match is_frozen {
+                true => format!("frozen for {side}"),
+                false => format!("unfrozen for {side}"),
+            };
+            let debits = debits.map(|it| describe("debits", it));
+            let credits = credits.map(|it| describe("credits", it));
+            let sides = Vec::from_iter(debits.into_iter().chain(credits));
+            format!("account {account} {}", sides.join(", and "))
+        }
         Control::CloseAccount { account } => format!("account {account} closed"),
         Control::SetOverdraftLimit {
             account,

@@ -86,5 +86,5 @@ pub async fn run(args: Args) -> Result {
             .help("run this again; if that history is lost for good, add --skip-early-ids")
     })?;
     let receipts = early_ids::raise_as_checked(&client, level).await?;
-    controlling.report(raise, &receipts)
+    controlling.report(vec![raise], &receipts)
 }

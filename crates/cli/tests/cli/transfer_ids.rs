@@ -7,7 +7,7 @@ mod archive_down;
 mod histories;
 mod later_holds;
 mod level_6;
-mod once;
+pub mod once;
 mod relayed;
 mod shared;
 

@@ -6,6 +6,7 @@ use serde_json::Value;
 
 use crate::cluster::Cluster;
 use crate::scheme::run_as;
+use crate::transfer_ids::once::at_level;
 
 #[tokio::test]
 async fn a_control_for_a_bank_or_currency_with_no_account_needs_in_advance() {
@@ -88,8 +89,13 @@ async fn a_read_for_a_bank_with_no_account_does_not_pass_for_an_empty_one() {
 
 #[tokio::test]
 async fn freezing_or_unfreezing_one_side_leaves_the_other_as_it_is() {
-    let cluster = Cluster::secure(1).await;
-    let run = |line: &str| run_as(&cluster, "operator", line).assert_ok();
+    for level in [6, 7] {
+        change_each_side(&at_level(level).await);
+    }
+}
+
+fn change_each_side(cluster: &Cluster) {
+    let run = |line: &str| run_as(cluster, "operator", line).assert_ok();
     for (change, frozen) in [
         ("freeze --debits", [true, false]),
         ("freeze --credits", [true, true]),
@@ -107,8 +113,7 @@ async fn freezing_or_unfreezing_one_side_leaves_the_other_as_it_is() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "one freeze lifted the other")]
-async fn known_bug_s604_freezes_of_both_sides_at_once_both_stay() {
+async fn freezes_of_both_sides_at_once_both_stay() {
     let cluster = Cluster::secure(1).await;
     let run = |line: &str| run_as(&cluster, "operator", line).assert_ok();
     // The commands overlap in most rounds, so some round is all but sure to show it.

@@ -163,6 +163,17 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::SetFrozen {
+                account,
+                debits,
+                credits,
+            } => api::SetFrozen {
+                account: account.0,
+                debits,
+                credits,
+                ..Default::default()
+            }
+            .into(),
             Self::CloseAccount { account } => api::CloseAccount {
                 account: account.0,
                 ..Default::default()
@@ -347,6 +358,11 @@ impl Control {
                 account: AccountId(freeze.account),
                 debits: freeze.debits,
                 credits: freeze.credits,
+            },
+            api::control::KindView::SetFrozen(change) => Self::SetFrozen {
+                account: AccountId(change.account),
+                debits: change.debits,
+                credits: change.credits,
             },
             api::control::KindView::CloseAccount(close) => Self::CloseAccount {
                 account: AccountId(close.account),

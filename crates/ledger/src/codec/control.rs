@@ -8,7 +8,7 @@ use super::{
     CLOSE_CYCLE, CONTROL, DROP_STORE, END_LOADING, FREEZE_ACCOUNT, GAVE_UP, MACHINES,
     MEMBER_ADDRESS, MEMBER_KEY, MEMBERS, MOVE_HORIZON, OPEN, RAISE_LEVEL, RECORD_STORE,
     REQUIRE_APPROVAL, RESTORED, RESTORED_WITH_LIMITS, SET_ACCESS, SET_ACCOUNT_RANGE,
-    SET_BANK_STATUS, SET_ID_WINDOW, SET_LIMIT, SET_NET_DEBIT_CAP, SET_OVERDRAFT_LIMIT,
+    SET_BANK_STATUS, SET_FROZEN, SET_ID_WINDOW, SET_LIMIT, SET_NET_DEBIT_CAP, SET_OVERDRAFT_LIMIT,
     SET_RECEIVING, SETTLE_CYCLE, WITHDRAW_PROPOSAL, put_account_range, put_optional,
     put_short_text, take_account_id, take_array, take_flag, take_optional, take_short_text,
     take_u32,
@@ -118,6 +118,16 @@ impl Control {
                 out.extend_from_slice(&[CONTROL, FREEZE_ACCOUNT]);
                 out.extend_from_slice(&account.0.to_le_bytes());
                 out.extend_from_slice(&[(*debits).into(), (*credits).into()]);
+            }
+            Self::SetFrozen {
+                account,
+                debits,
+                credits,
+            } => {
+                out.extend_from_slice(&[CONTROL, SET_FROZEN]);
+                (account.0, debits, credits)
+                    .serialize(out)
+                    .expect("a Vec takes any write");
             }
             Self::CloseAccount(account) => {
                 out.extend_from_slice(&[CONTROL, CLOSE_ACCOUNT]);
@@ -250,6 +260,11 @@ impl Control {
                 account: take_account_id(bytes)?,
                 debits: take_flag(bytes)?,
                 credits: take_flag(bytes)?,
+            }),
+            SET_FROZEN => Some(Self::SetFrozen {
+                account: take_account_id(bytes)?,
+                debits: BorshDeserialize::deserialize(bytes).ok()?,
+                credits: BorshDeserialize::deserialize(bytes).ok()?,
             }),
             CLOSE_ACCOUNT => take_account_id(bytes).map(Self::CloseAccount),
             SET_OVERDRAFT_LIMIT => Some(Self::SetOverdraftLimit {

@@ -181,13 +181,12 @@ impl Ledger {
                 account,
                 debits,
                 credits,
-            } => {
-                return outcome_of(self.amend_account(account, |amendment, _| {
-                    amendment.status.debits_frozen = debits;
-                    amendment.status.credits_frozen = credits;
-                    Ok(())
-                }));
-            }
+            } => return outcome_of(self.set_frozen(account, Some(debits), Some(credits))),
+            Control::SetFrozen {
+                account,
+                debits,
+                credits,
+            } => return outcome_of(self.set_frozen(account, debits, credits)),
             Control::CloseAccount(account) => {
                 return outcome_of(self.amend_account(account, |amendment, balances| {
                     let is_empty = balances.balance == 0 && balances.held == 0;

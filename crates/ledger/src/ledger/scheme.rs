@@ -210,6 +210,20 @@ impl Ledger {
         Ok(())
     }
 
+    /// Freezes or unfreezes each side of an account that is given.
+    pub(super) fn set_frozen(
+        &mut self,
+        id: AccountId,
+        debits: Option<bool>,
+        credits: Option<bool>,
+    ) -> Result<(), Outcome> {
+        self.amend_account(id, |Amendment { status, .. }, _| {
+            status.debits_frozen = debits.unwrap_or(status.debits_frozen);
+            status.credits_frozen = credits.unwrap_or(status.credits_frozen);
+            Ok(())
+        })
+    }
+
     /// Suspends or resumes a bank, or begins to release its holds. Once a release has begun, a
     /// change to another status is refused until all of those holds have closed.
     pub(crate) fn set_bank_status(

@@ -125,6 +125,13 @@ fn describe(control: Control) -> Option<String> {
             debits,
             credits,
         } if debits || credits => Some(format!("the freeze of account {}", account.0)),
+        Control::SetFrozen {
+            account,
+            debits,
+            credits,
+        } if [debits, credits].contains(&Some(true)) => {
+            Some(format!("the freeze of account {}", account.0))
+        }
         Control::CloseAccount(account) => Some(format!("the closing of account {}", account.0)),
         Control::SetBankStatus { bank, status } if status != BankStatus::Active => {
             Some(format!("the suspension of bank {}", bank.0))
@@ -172,6 +179,7 @@ fn describe(control: Control) -> Option<String> {
         // These lift restrictions.
         Control::SetAccess { .. }
         | Control::FreezeAccount { .. }
+        | Control::SetFrozen { .. }
         | Control::SetBankStatus { .. }
         | Control::RequireApproval { .. }
         | Control::SetNetDebitCap { .. }

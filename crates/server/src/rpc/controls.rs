@@ -126,6 +126,11 @@ pub fn decode(caller: Caller, control: &api::ControlView) -> Result<Operation, &
             debits: freeze.debits,
             credits: freeze.credits,
         },
+        api::control::KindView::SetFrozen(change) => Control::SetFrozen {
+            account: AccountId(change.account),
+            debits: change.debits,
+            credits: change.credits,
+        },
         api::control::KindView::CloseAccount(close) => {
             Control::CloseAccount(AccountId(close.account))
         }
@@ -361,6 +366,17 @@ pub fn encode(control: Control) -> api::Control {
             debits,
             credits,
         } => api::FreezeAccount {
+            account: account.0,
+            debits,
+            credits,
+            ..Default::default()
+        }
+        .into(),
+        Control::SetFrozen {
+            account,
+            debits,
+            credits,
+        } => api::SetFrozen {
             account: account.0,
             debits,
             credits,

@@ -379,6 +379,11 @@ fn a_leaf_says_that_a_hold_is_firm_and_what_a_bank_has_chosen() {
         Operation::Control(Control::BeginLoading { client }),
         Operation::Control(Control::EndLoading),
         Operation::Control(choice),
+        Operation::Control(Control::SetFrozen {
+            account: AccountId(3),
+            debits: None,
+            credits: Some(false),
+        }),
     ] {
         let mut entry = entry((Some(operation), PAID));
         let (leaf, _) = encoder.leaf(&entry);

@@ -104,6 +104,15 @@ impl Message<'_> {
                 m.number(2, debits);
                 m.number(3, credits);
             }),
+            Control::SetFrozen {
+                account,
+                debits,
+                credits,
+            } => self.nested(20, |m| {
+                m.number(1, account.0);
+                m.optional(2, debits.map(u64::from));
+                m.optional(3, credits.map(u64::from));
+            }),
             Control::CloseAccount(account) => self.nested(11, |m| m.number(1, account.0)),
             Control::SetOverdraftLimit { account, limit } => self.nested(12, |m| {
                 m.number(1, account.0);

@@ -205,6 +205,18 @@ impl Money {
                     state.status.credits_frozen = credits;
                 });
             }
+            Control::SetFrozen {
+                account,
+                debits,
+                credits,
+            } => {
+                assert!(self.level >= Level::V7, "{control:?} was logged too soon");
+                return self.amend(account, |state| {
+                    let status = &mut state.status;
+                    status.debits_frozen = debits.unwrap_or(status.debits_frozen);
+                    status.credits_frozen = credits.unwrap_or(status.credits_frozen);
+                });
+            }
             Control::CloseAccount(account) => {
                 return self.amend(account, |state| state.status.closed = true);
             }

@@ -18,6 +18,17 @@ public sealed interface Control {
   record FreezeAccount(long account, boolean debits, boolean credits) implements Control {}
 
   /**
+   * Freezes or unfreezes the sides of an account that it names. A side that is empty stays as it
+   * is. It needs level 7.
+   *
+   * @param account the account's number
+   * @param debits whether it is stopped from paying
+   * @param credits whether it is stopped from being paid
+   */
+  record SetFrozen(long account, Optional<Boolean> debits, Optional<Boolean> credits)
+      implements Control {}
+
+  /**
    * Closes an empty account permanently.
    *
    * @param account the account's number

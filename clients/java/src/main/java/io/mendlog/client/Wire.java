@@ -164,6 +164,10 @@ final class Wire {
           .setAccount(freeze.account())
           .setDebits(freeze.debits())
           .setCredits(freeze.credits());
+    } else if (control instanceof Control.SetFrozen set) {
+      var builder = wire.getSetFrozenBuilder().setAccount(set.account());
+      set.debits().ifPresent(builder::setDebits);
+      set.credits().ifPresent(builder::setCredits);
     } else if (control instanceof Control.CloseAccount close) {
       wire.getCloseAccountBuilder().setAccount(close.account());
     } else if (control instanceof Control.SetOverdraftLimit set) {
@@ -271,6 +275,13 @@ final class Wire {
         var freeze = wire.getFreezeAccount();
         yield new Control.FreezeAccount(
             freeze.getAccount(), freeze.getDebits(), freeze.getCredits());
+      }
+      case SET_FROZEN -> {
+        var set = wire.getSetFrozen();
+        yield new Control.SetFrozen(
+            set.getAccount(),
+            when(set.hasDebits(), set::getDebits),
+            when(set.hasCredits(), set::getCredits));
       }
       case CLOSE_ACCOUNT -> new Control.CloseAccount(wire.getCloseAccount().getAccount());
       case SET_OVERDRAFT_LIMIT -> {

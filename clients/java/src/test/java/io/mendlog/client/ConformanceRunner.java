@@ -379,6 +379,11 @@ public final class ConformanceRunner {
       case "open" -> new Control.Open(with.get("incarnation").number());
       case "freeze_account" ->
           new Control.FreezeAccount(account, with.flag("debits"), with.flag("credits"));
+      case "set_frozen" ->
+          new Control.SetFrozen(
+              account,
+              with.find("debits").map(it -> it.json.getAsBoolean()),
+              with.find("credits").map(it -> it.json.getAsBoolean()));
       case "close_account" -> new Control.CloseAccount(account);
       case "set_overdraft_limit" ->
           new Control.SetOverdraftLimit(account, with.get("overdraft_limit").number());
