@@ -134,6 +134,15 @@ impl Peers {
             .filter_map(|peer| Some((peer, self.peers[peer.index()].gossip.as_ref()?)))
     }
 
+    /// The peers from which no gossip has come lately, whether or not they are connected.
+    pub fn unheard(&self, cx: &Context) -> ReplicaSet {
+        let is_unheard = |peer: &ReplicaId| {
+            let peer = &self.peers[peer.index()];
+            peer.gossip.is_none() || !is_recent(cx, peer.gossiped_at)
+        };
+        cx.peers().iter().filter(is_unheard).collect()
+    }
+
     /// The latest gossip from each member that has sent any, however long ago.
     pub fn last_gossip(
         &self,

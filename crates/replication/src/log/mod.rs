@@ -126,6 +126,8 @@ struct Install {
     expected: Option<Head>,
     /// The highest commit point that has been announced in this view.
     announced: Head,
+    /// When that point last advanced beyond the view's starting log, which takes a majority.
+    announced_at: Option<Instant>,
 }
 
 /// Whether the view's log is known to extend this replica's committed log (rule 17).
@@ -391,6 +393,7 @@ impl Log {
             },
             expected: Some(start).filter(|start| start.blocks >= self.commit.blocks),
             announced: Head::GENESIS,
+            announced_at: None,
         });
         self.advance(cx);
     }
@@ -450,6 +453,9 @@ impl Log {
     pub fn on_commit(&mut self, cx: &mut Context, commit: Head) {
         self.heard_commit = self.heard_commit.max(commit);
         if let Some(install) = &mut self.install {
+            if commit.blocks > install.announced.blocks.max(install.start_blocks) {
+                install.announced_at = Some(cx.now);
+            }
             install.announced = install.announced.max(commit);
         }
         self.advance(cx);
@@ -571,6 +577,16 @@ impl Log {
     pub fn is_far_behind(&self, cx: &Context) -> bool {
         self.announced_commit()
             .is_some_and(|it| it.blocks.saturating_sub(self.head.blocks) > cx.tuning.window_blocks)
+    }
+
+    /// Whether the view, whose log ends at `target`, shows that it has a majority: it has just committed
+    /// a batch of its own, or has nothing left to commit.
+    pub fn is_view_committing(&self, cx: &Context, target: Head) -> bool {
+        self.install.as_ref().is_some_and(|install| {
+            install.announced_at.is_some_and(|at| {
+                cx.now - at < cx.tuning.gossip_period() || target.blocks <= install.announced.blocks
+            })
+        })
     }
 
     /// Moves the head forward to the [announced commit point](Self::announced_commit), as if the

@@ -18,10 +18,20 @@ pub struct Shortage {
 
 impl Shortage {
     /// Looks for a shortage in the peers' gossip. The primary of `view` has announced `commit`.
-    pub fn find(cx: &Context, peers: &Peers, view: View, commit: Head) -> Option<Self> {
+    ///
+    /// While the view `is_committing`, silence is taken for the fault of this backup's own links, which
+    /// return one by one after a cut.
+    pub fn find(
+        cx: &Context,
+        peers: &Peers,
+        view: View,
+        commit: Head,
+        is_committing: bool,
+    ) -> Option<Self> {
         let primary = cx.members.primary_of(view);
         let caught_up = peers.gossip(cx).filter(|&(peer, it)| {
-            it.trust_level == TrustLevel::CaughtUp && seems_alive(cx, peers, view, peer, it)
+            it.trust_level == TrustLevel::CaughtUp
+                && (is_committing || seems_alive(cx, peers, view, peer, it))
         });
         let can_ack = |&(peer, gossip): &(ReplicaId, &Gossip)| {
             // Either overstates the lag: gossip is a period old, and missing blocks include history.
@@ -31,7 +41,11 @@ impl Shortage {
                 && lag <= cx.tuning.window_blocks
         };
         let acking = caught_up.clone().filter(can_ack).map(|it| it.0);
-        if cx.members.is_majority(acking.collect()) {
+        let heard_by_primary = peers.gossip(cx).find(|it| it.0 == primary);
+        let unheard = peers.unheard(cx).iter().filter(|&peer| {
+            is_committing && heard_by_primary.is_none_or(|(_, it)| it.hears.contains(peer))
+        });
+        if cx.members.is_majority(acking.chain(unheard).collect()) {
             return None;
         }
         let holding =

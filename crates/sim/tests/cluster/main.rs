@@ -69,6 +69,7 @@ mod restore_slips;
 mod restore_waits;
 mod restored_files;
 mod retries;
+mod returning_site;
 mod rules;
 mod scrub;
 mod sealing;

@@ -75,7 +75,7 @@ impl Replication {
     /// replica that has yet to hold that log since it started never does that, since its disk may be
     /// old. Nor does one whose log or roster may differ from the primary's.
     fn shortage(&self, cx: &Context, support: &Support) -> Option<Shortage> {
-        let RoleInfo::Backup { view, .. } = self.node.role_info() else {
+        let RoleInfo::Backup { view, target, .. } = self.node.role_info() else {
             return None;
         };
         let peers = support.cluster.peers();
@@ -87,7 +87,8 @@ impl Replication {
             return None;
         }
         let commit = self.log.announced_commit()?;
-        Shortage::find(cx, peers, view, commit)
+        let is_committing = self.log.is_view_committing(cx, target);
+        Shortage::find(cx, peers, view, commit, is_committing)
     }
 
     /// On a backup: whether the disk is too full to copy the primary's log, which ends at `target`.
