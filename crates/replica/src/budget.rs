@@ -155,7 +155,7 @@ pub(crate) struct Budget {
     /// The rate limit for state transfer and scrubbing.
     pub sweeps: RateLimit,
     /// The rate limit for pulling the log. It is set only while this replica is spare and behind.
-    pub pulls: RateLimit,
+    pulls: RateLimit,
     /// The same for applying the log.
     pub replay: RateLimit,
     catch_up_aimd: Aimd,
@@ -239,6 +239,15 @@ impl Budget {
         };
         budget.limit_catch_up(cx, None, false);
         budget
+    }
+
+    /// The limit for pulling the log. A replica that `is_left_out` of commits does not wait for the
+    /// period's end to get one.
+    pub fn pull_pace(&mut self, cx: &Context, is_left_out: bool) -> &mut RateLimit {
+        if is_left_out && cx.tuning.throttles_background_work && !self.pulls.is_limited() {
+            self.pulls.set_to_keep(Some(MIN_CATCH_UP_RATE));
+        }
+        &mut self.pulls
     }
 
     /// Whether the log's writes have lately been slow, so that other work should yield the disk.

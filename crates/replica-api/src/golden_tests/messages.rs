@@ -311,6 +311,11 @@ pub(super) fn bodies() -> Vec<Body> {
             },
         ),
         Body::BucketNews(BucketId(1), crate::message::BucketNews::Overtaken),
+        Body::PullPart {
+            view,
+            from: 1,
+            until: 2,
+        },
         Body::LedgerDigests(Box::new([
             gossip().checkpoints[0].map(|it| (it, mendlog_base::Hash([0xd1; 16]))),
             None,

@@ -120,7 +120,9 @@ pub enum Body {
     /// Asks for a view's log from block `from` on, which a backup has missed. This is the paper's
     /// GetState.
     Pull { view: View, from: u64 } = 7,
-    /// The answer to `Pull`, which is empty if the sender has nothing to give. This is the paper's
+    /// Like `Pull`, for only the batches that begin in the blocks from `from` to just before `until`.
+    PullPart { view: View, from: u64, until: u64 } = 231,
+    /// The answer to either, which is empty if the sender has nothing to give. This is the paper's
     /// NewState.
     Pulled {
         view: View,
@@ -241,7 +243,7 @@ impl Body {
     /// The oldest wire version that this build speaks, and that has this kind of message.
     fn since(&self) -> WireVersion {
         match self {
-            Self::LedgerDigests(_) => WireVersion::V15,
+            Self::LedgerDigests(_) | Self::PullPart { .. } => WireVersion::V15,
             Self::AcceptedTime(_)
             | Self::Announce(_)
             | Self::Answer { .. }
@@ -300,6 +302,7 @@ impl Body {
                 | Self::Forward { .. }
                 | Self::ForwardChecked { .. }
                 | Self::Pull { .. }
+                | Self::PullPart { .. }
                 | Self::RequestBlocks(_)
                 | Self::Blocks(_)
         )
@@ -550,7 +553,7 @@ impl Message {
             Body::Prepare { .. } => "prepare",
             Body::Expect { .. } => "expect",
             Body::Passed { .. } => "passed",
-            Body::Pull { .. } => "pull",
+            Body::Pull { .. } | Body::PullPart { .. } => "pull",
             Body::Pulled { .. } => "pulled",
             Body::RequestBlocks(_) => "request-blocks",
             Body::Blocks(_) => "blocks",

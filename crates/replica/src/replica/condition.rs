@@ -221,6 +221,8 @@ impl Replica {
         let hears_primary = serving.clone().any(|(_, it)| it.role == Role::Primary);
         let commits = serving.map(|(_, it)| it.commit);
         let served = commits.chain(is_serving(gossip.role).then_some(gossip.commit));
+        // Without the primary's, the furthest may be that of a neighbour which was cut off too.
+        let served = served.filter(|_| hears_primary || gossip.role == Role::Primary);
         let mode = if self.support.apply.checkpoints().gap.is_some() {
             SweepMode::Transfer
         } else if is_spare || self.cx.members.voters().len() == 1 {
@@ -236,7 +238,8 @@ impl Replica {
             served: served.max_by_key(|it| it.blocks).unwrap_or(Head::GENESIS),
             hears_primary,
             mode,
-            is_spare_and_behind: is_spare && is_behind,
+            is_spare_and_behind: is_spare && is_behind
+                || self.replication.log().is_left_out(&self.cx),
         };
         let log = self.replication.log();
         self.support

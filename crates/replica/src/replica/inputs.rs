@@ -184,6 +184,7 @@ impl Replica {
             | Body::Expect { .. }
             | Body::Passed { .. }
             | Body::Pull { .. }
+            | Body::PullPart { .. }
             | Body::Pulled { .. } => {
                 replication.on_message(cx, support, from, body);
                 requests.follow(replication.leadership());

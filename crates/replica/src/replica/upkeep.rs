@@ -11,7 +11,7 @@ use mendlog_replica_api::config::{MAX_BLOCK_INDEX, MAX_UPLOAD_CACHE_BLOCKS, UPLO
 use mendlog_replica_api::context::Context;
 use mendlog_replica_api::job::Finished;
 use mendlog_replica_api::message::{Body, RequestBlocks};
-use mendlog_replication::log::{BlockServer, Log};
+use mendlog_replication::log::{BlockServer, Log, Wanted};
 use mendlog_replication::repair::{BucketSource, Repairer, StepId};
 use mendlog_replication::superblock_writer::SuperblockWriter;
 use mendlog_state::Epoch;
@@ -107,9 +107,9 @@ impl Upkeep {
         &self.budget
     }
 
-    /// The pace at which this replica may pull the log.
-    pub fn pull_pace(&mut self) -> &mut RateLimit {
-        &mut self.budget.pulls
+    /// The pace at which this replica may pull the log, given whether it `is_left_out` of commits.
+    pub fn pull_pace(&mut self, cx: &Context, is_left_out: bool) -> &mut RateLimit {
+        self.budget.pull_pace(cx, is_left_out)
     }
 
     /// What loading and applying wait for: repairs, and the pace of a catch-up.
@@ -180,12 +180,12 @@ impl Upkeep {
         }
     }
 
-    /// Queues a peer's request for the batches of `view` from block `start` on.
+    /// Queues a peer's request for batches of `view`.
     pub fn on_pull(
         &mut self,
         from: ReplicaId,
         view: View,
-        start: u64,
+        wanted: Wanted,
         node: &Node,
         log: &Log,
         apply: &Apply,
@@ -193,7 +193,7 @@ impl Upkeep {
         self.block_server.on_pull(
             from,
             view,
-            start,
+            wanted,
             node.hard_state().view,
             log,
             apply.checkpoints().history(),

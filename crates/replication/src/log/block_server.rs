@@ -25,6 +25,18 @@ use mendlog_store::{
 
 use super::Log;
 
+/// How many blocks are read at a time to find the end of a part's last batch.
+const READ_ON_BLOCKS: usize = 16;
+
+/// The batches that a pull asks for.
+#[derive(Clone, Copy)]
+pub struct Wanted {
+    /// The first block at which one may begin.
+    pub from: u64,
+    /// The block before which the last must begin, if the pull is for less than an answer can hold.
+    pub until: Option<u64>,
+}
+
 /// The peers' requests that are waiting or being read from the disk.
 #[derive(Default)]
 pub struct BlockServer {
@@ -47,10 +59,11 @@ pub enum DiskLoad {
 
 enum Request {
     Blocks(RequestBlocks),
-    /// A peer's pull of the log blocks in `range`. The other fields supply the expected hashes with
+    /// A peer's pull, which may need the log blocks in `range`. The other fields supply the expected hashes with
     /// which those blocks are verified as they are read.
     Log {
         view: View,
+        wanted: Wanted,
         range: Range<u64>,
         history: Vec<SegmentIndex>,
         tail: Vec<BlockRef>,
@@ -75,7 +88,7 @@ impl BlockServer {
         self.enqueue(from, Request::Blocks(request));
     }
 
-    /// Queues a peer's pull of the log of `view`, from block `from` on. `ours` is this replica's
+    /// Queues a peer's pull of the log of `view`. `ours` is this replica's
     /// own view.
     ///
     /// Only blocks that are known to be in the log of `view` are served. If this replica is in that
@@ -93,7 +106,7 @@ impl BlockServer {
         &mut self,
         to: ReplicaId,
         view: View,
-        from: u64,
+        Wanted { from, until }: Wanted,
         ours: View,
         log: &Log,
         segments: &[SegmentIndex],
@@ -108,18 +121,23 @@ impl BlockServer {
             _ if ours <= view => log.commit().blocks,
             _ => 0,
         };
-        let range = from..end.min(from.saturating_add(MAX_BATCH_BLOCKS as u64));
-        let later = &segments[segments.partition_point(|segment| segment.end.blocks <= from)..];
+        let most = MAX_BATCH_BLOCKS as u64;
+        let until = until.map(|it| it.clamp(from, from.saturating_add(most)));
+        // Only the block before a part shows whether a batch begins with it.
+        let first = from - u64::from(until.is_some() && from > floor.blocks);
+        let range = first..end.min(until.unwrap_or(from).saturating_add(most));
+        let later = &segments[segments.partition_point(|segment| segment.end.blocks <= first)..];
         let history = later
             .iter()
             .take_while(|segment| segment.start.blocks < range.end)
             .copied()
             .collect();
-        let tail = log.tail().names(from.max(log.tail().base())..range.end);
+        let tail = log.tail().names(first.max(log.tail().base())..range.end);
         self.enqueue(
             to,
             Request::Log {
                 view,
+                wanted: Wanted { from, until },
                 range,
                 history,
                 tail,
@@ -172,8 +190,9 @@ impl Request {
     fn is_urgent(&self) -> bool {
         match self {
             Self::Blocks(request) => request.blocks.len() <= URGENT_REQUEST_BLOCKS,
-            Self::Log { range, .. } => {
-                range.end.saturating_sub(range.start) <= URGENT_REQUEST_BLOCKS as u64
+            Self::Log { wanted, range, .. } => {
+                let end = wanted.until.unwrap_or(u64::MAX).min(range.end);
+                end.saturating_sub(wanted.from) <= URGENT_REQUEST_BLOCKS as u64
             }
         }
     }
@@ -189,12 +208,13 @@ impl Request {
             },
             Self::Log {
                 view,
+                wanted,
                 range,
                 history,
                 tail,
                 committed,
             } => {
-                let (batches, damage) = read_log(store, &range, &history, tail);
+                let (batches, damage) = read_log(store, wanted, &range, &history, tail);
                 let is_ours = |damage: &Damage| match damage.block.address {
                     Address::Log(index) => index < committed,
                     Address::Table(..) => true,
@@ -203,7 +223,7 @@ impl Request {
                     to,
                     reply: Body::Pulled {
                         view,
-                        from: range.start,
+                        from: wanted.from,
                         batches,
                     },
                     was_large,
@@ -256,10 +276,11 @@ fn response(store: &Store, request: &RequestBlocks) -> Blocks {
     response
 }
 
-/// Reads as many whole batches as possible from the start of `range`. Also returns the damage that
+/// Reads as many of the `wanted` batches as lie within `range` and fit in an answer. Also returns the damage that
 /// stopped the read, if any.
 fn read_log(
     store: &Store,
+    wanted: Wanted,
     range: &Range<u64>,
     history: &[SegmentIndex],
     tail: Vec<BlockRef>,
@@ -272,11 +293,52 @@ fn read_log(
         }
     }
     names.extend(tail);
-    let found = store.read_each(&names);
+    let (found, unwanted) = match wanted.until {
+        Some(until) => read_part(
+            store,
+            &names,
+            until - range.start,
+            wanted.from > range.start,
+        ),
+        None => (store.read_each(&names), 0),
+    };
     let damage = found.iter().find_map(|block| block.as_ref().err().copied());
     // A pull ahead may begin inside an attachment, where no batch can.
     let is_inside =
         |block: &Block| LogBlock::parse(block.clone()).is_some_and(|it| it.begins_inside_entry());
-    let blocks = found.into_iter().map_while(Result::ok);
+    let blocks = found.into_iter().skip(unwanted).take(MAX_BATCH_BLOCKS);
+    let blocks = blocks.map_while(Result::ok);
     (Batch::split(blocks.skip_while(is_inside)), damage)
+}
+
+/// Reads the first `count` of `names`, and on to the end of the last batch that begins among them. Also
+/// returns how many of the blocks belong to an earlier batch, as the first does if it `looks_back`.
+fn read_part(
+    store: &Store,
+    names: &[BlockRef],
+    count: u64,
+    looks_back: bool,
+) -> (Vec<Result<Block, Damage>>, usize) {
+    let is_last = |found: &Result<Block, Damage>| {
+        let block = found.clone().ok().and_then(LogBlock::parse);
+        block.is_none_or(|it| it.ends_batch())
+    };
+    let through_last = |found: &[_]| {
+        found
+            .iter()
+            .position(is_last)
+            .map_or(found.len(), |it| it + 1)
+    };
+    let (part, later) = names.split_at(names.len().min(count as usize));
+    let mut found = store.read_each(part);
+    let unwanted = if looks_back { through_last(&found) } else { 0 };
+    for names in later.chunks(READ_ON_BLOCKS) {
+        if found[unwanted..].last().is_none_or(is_last) {
+            break;
+        }
+        let mut more = store.read_each(names);
+        more.truncate(through_last(&more));
+        found.append(&mut more);
+    }
+    (found, unwanted)
 }

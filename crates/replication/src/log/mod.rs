@@ -38,7 +38,7 @@ use mendlog_replica_api::{Event, Lane};
 use mendlog_store::{Batch, BlockRef, Damage};
 use mendlog_vsr::Matched;
 
-pub use block_server::{BlockServer, DiskLoad};
+pub use block_server::{BlockServer, DiskLoad, Wanted};
 pub use commit_record::CommitRecorder;
 pub use fetch::{Fetch, FetchResult};
 pub use overflow::Overflow;
@@ -128,6 +128,13 @@ struct Install {
     announced: Head,
     /// When that point last advanced beyond the view's starting log, which takes a majority.
     announced_at: Option<Instant>,
+}
+
+impl Install {
+    fn has_just_committed(&self, cx: &Context) -> bool {
+        self.announced_at
+            .is_some_and(|at| cx.now - at < cx.tuning.gossip_period())
+    }
 }
 
 /// Whether the view's log is known to extend this replica's committed log (rule 17).
@@ -583,9 +590,18 @@ impl Log {
     /// a batch of its own, or has nothing left to commit.
     pub fn is_view_committing(&self, cx: &Context, target: Head) -> bool {
         self.install.as_ref().is_some_and(|install| {
-            install.announced_at.is_some_and(|at| {
-                cx.now - at < cx.tuning.gossip_period() || target.blocks <= install.announced.blocks
-            })
+            install.has_just_committed(cx)
+                || install.announced_at.is_some() && target.blocks <= install.announced.blocks
+        })
+    }
+
+    /// Whether the view has just committed a batch that is more than a window beyond this log, and so
+    /// does not need this replica.
+    pub fn is_left_out(&self, cx: &Context) -> bool {
+        self.install.as_ref().is_some_and(|install| {
+            install.has_just_committed(cx)
+                && install.announced.blocks.saturating_sub(self.head.blocks)
+                    > cx.tuning.window_blocks
         })
     }
 

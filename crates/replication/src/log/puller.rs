@@ -4,6 +4,8 @@
 //! checkpoint is in `apply/state_transfer.rs`.
 
 mod ahead;
+mod neighbour;
+mod parts;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,10 +14,11 @@ use std::time::Duration;
 use mendlog_base::{Instant, ReplicaId, View};
 use mendlog_cluster::gossip::Peers;
 use mendlog_replica_api::context::Context;
-use mendlog_replica_api::message::Body;
 use mendlog_store::{BLOCK_SIZE, Batch};
 
-use self::ahead::{ANSWER_BLOCKS, PullsAhead};
+use self::ahead::PullsAhead;
+use self::neighbour::Neighbour;
+use self::parts::{ANSWER_BLOCKS, Parts, request};
 use super::Log;
 use super::pull_timer::PullTimer;
 use super::relay::PendingRelays;
@@ -32,6 +35,7 @@ pub struct LogPuller {
     pub expected: PendingRelays,
     pull: Option<Pull>,
     ahead: PullsAhead,
+    neighbour: Neighbour,
     pulls: usize,
     /// How many pulls in a row have brought nothing.
     failures: u32,
@@ -42,6 +46,7 @@ struct Pull {
     /// The peer that was asked, or `None` once it has replied that it has no blocks to send.
     source_peer: Option<ReplicaId>,
     from: u64,
+    parts: Option<Parts>,
     sent_at: Instant,
     round_trip: Duration,
     over_at: Instant,
@@ -100,7 +105,7 @@ impl LogPuller {
                 .filter(|it| it.from == from && self.failures == 0)
             {
                 let took = (cx.now - pull.sent_at).saturating_sub(pull.round_trip);
-                self.ahead.consider(source_peer, took, &batches);
+                self.ahead.consider(source_peer, pull.parts, took, &batches);
             }
             self.failures = 0;
         } else if let Some(pull) = self
@@ -128,7 +133,7 @@ impl LogPuller {
             if log.unwritten_blocks() > cx.tuning.max_lag_blocks() {
                 return;
             }
-            if let Some(batches) = self.ahead.take(cx.now, matched) {
+            if let Some(batches) = self.ahead.take(cx, matched, pace.is_limited()) {
                 if !accept_all(cx, log, &batches) {
                     self.ahead = PullsAhead::default();
                 }
@@ -169,17 +174,42 @@ impl LogPuller {
             self.failures = 0;
             return;
         }
-        while let Some(from) = self.ahead.next(from, target)
+        let parts = Parts::at(cx, peers, primary, pace);
+        let failed = self.ahead.failed(cx);
+        let stays_in_site = parts.is_some_and(|it| {
+            (self.neighbour).is_fetching(cx, peers, view, from..target, it, failed)
+        });
+        let is_allowed =
+            |cx: &Context, peer| !stays_in_site || peers.sites.neighbours(cx).contains(peer);
+        while let Some(blocks) = self.ahead.next(from, target, parts)
             && pace.allows(cx)
         {
-            let mut sources = self.backups_with(cx, peers, view, from + ANSWER_BLOCKS);
-            sources.retain(|&peer| !self.ahead.failed().contains(peer));
+            let end = parts.map_or(blocks.start + ANSWER_BLOCKS, |_| blocks.end);
+            let mut sources = self.backups_with(cx, peers, view, end);
+            sources.retain(|&peer| is_allowed(cx, peer));
+            if parts.is_none() || sources.iter().any(|&peer| !failed.contains(peer)) {
+                sources.retain(|&peer| !failed.contains(peer));
+            }
             let peer = self.take_turn(cx, peers, sources);
-            let blocks = self.ahead.send(cx, &peers.sites, peer, view, from);
-            pace.charge(cx, blocks * BLOCK_SIZE as u64);
+            let Some(peer) = peer.or(self.ahead.proven().filter(|_| parts.is_none())) else {
+                if stays_in_site {
+                    return;
+                }
+                self.ahead.stop_if_idle();
+                break;
+            };
+            pace.charge(cx, (blocks.end - blocks.start) * BLOCK_SIZE as u64);
+            cx.send(peer, request(view, blocks.start, parts));
+            self.ahead.on_sent(cx, &peers.sites, peer, blocks);
         }
-        if self.ahead.deadline().is_some_and(|it| !cx.due(it)) {
+        if (self.ahead.deadline(pace.is_limited())).is_some_and(|it| !cx.due(it)) {
             return;
+        }
+        if stays_in_site && self.pull.is_none() && self.failures == 0 {
+            let sources = self.backups_with(cx, peers, view, from + 1);
+            if !sources.into_iter().any(|peer| is_allowed(cx, peer)) {
+                return;
+            }
         }
         match &self.pull {
             _ if target <= from => {
@@ -197,29 +227,34 @@ impl LogPuller {
         let far = target - from > cx.tuning.long_pull_blocks();
         // If this backup is far behind and its first pull from another backup has failed, ask the
         // primary next. If this backup went on making no progress, the primary might resign for
-        // lack of acks.
+        // lack of acks. A backup that the cluster can spare leaves the primary's link alone for longer.
+        let spared = u32::from(far && parts.is_some());
         let may_ask_backups = if far || !cx.is_voter() {
-            self.failures != 1
+            self.failures != 1 + spared
         } else {
             self.failures > 0
         };
         let mut sources = self.backups_with(cx, peers, view, from + 1);
         sources.retain(|_| may_ask_backups);
-        if self.failures > 0 {
+        if self.failures > spared {
             sources.push(primary);
         }
         let source_peer = self.take_turn(cx, peers, sources).unwrap_or(primary);
+        // A part needs the block before it, which may be what the peers lack.
+        let parts = parts.filter(|_| self.failures < 2);
         let usual = cx.tuning.pull_timeout(far, self.failures);
         self.timer.on_pull(cx.now, source_peer, view, from);
         self.pull = Some(Pull {
             source_peer: Some(source_peer),
             from,
+            parts,
             sent_at: cx.now,
             round_trip: peers.sites.shortest_round_trip(source_peer),
             over_at: cx.now + self.timer.timeout(cx.now, target - from, usual),
         });
-        cx.send(source_peer, Body::Pull { view, from });
-        pace.charge(cx, (target - from).min(ANSWER_BLOCKS) * BLOCK_SIZE as u64);
+        cx.send(source_peer, request(view, from, parts));
+        let most = parts.map_or(ANSWER_BLOCKS, |it| it.blocks);
+        pace.charge(cx, (target - from).min(most) * BLOCK_SIZE as u64);
     }
 
     /// The other backups that have committed `blocks` blocks, and may answer.
@@ -249,8 +284,11 @@ impl LogPuller {
         if self.failures == 0 && sources.iter().any(|&peer| neighbours.contains(peer)) {
             sources.retain(|&peer| neighbours.contains(peer));
         }
+        // A peer whose disk or link is full answers late, and so is asked less.
+        let least = sources.iter().map(|&peer| self.ahead.load(peer)).min()?;
+        sources.retain(|&peer| self.ahead.load(peer) == least);
         self.pulls += 1;
-        Some(sources[self.pulls.checked_rem(sources.len())?])
+        Some(sources[self.pulls % sources.len()])
     }
 }
 

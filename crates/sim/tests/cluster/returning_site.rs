@@ -1,10 +1,13 @@
 //! A site that returns while the other four replicas commit without it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use mendlog_replica::{Event, Tuning};
+use mendlog_replica_api::message::Body;
 use mendlog_sim::flow::{Offer, Traffic};
 use mendlog_sim::{Cluster, Messages, Setup, Trace, millis, seconds};
+use mendlog_store::BLOCK_SIZE;
 
 use crate::fixtures::*;
 
@@ -75,4 +78,73 @@ fn a_second_fault_at_the_moment_of_the_return_stops_payments_for_under_500_ms() 
         println!("{lost} after {after} ms: {pause:?}");
         assert!(pause < millis(500), "{lost} after {after} ms: {pause:?}");
     }
+}
+
+/// Runs the load until `replicas` have applied the log, and returns that time.
+fn until_level(traffic: &mut Traffic, replicas: &[u8]) -> Range<Duration> {
+    let began = traffic.now();
+    let is_level =
+        |cluster: &Cluster, it| cluster.status(it).applied + 1_000 > cluster.status(A).applied;
+    while !replicas.iter().all(|&it| is_level(&traffic.cluster, it)) {
+        traffic.run_for(millis(20));
+        assert!(traffic.now() - began < seconds(8), "it never catches up");
+    }
+    began..traffic.now()
+}
+
+/// The blocks in the answers that have been tapped from `senders`.
+fn pulled_from(cluster: &Cluster, senders: impl IntoIterator<Item = u8>) -> usize {
+    let wanted = Messages::of("pulled").from(senders);
+    let packets = cluster.world.network.held.iter();
+    let blocks = packets.filter(|it| wanted.matches(it)).map(|it| {
+        let Body::Pulled { batches, .. } = &it.message.body else {
+            unreachable!()
+        };
+        batches.iter().map(|it| it.blocks().len()).sum::<usize>()
+    });
+    blocks.sum()
+}
+
+#[test]
+fn the_missed_log_crosses_the_line_once_and_spares_the_primary() {
+    for has_restarted in [false, true] {
+        let mut traffic = after_a_cut(seconds(3));
+        if has_restarted {
+            traffic.cluster.reboot([E, F]);
+        }
+        reconnect(&mut traffic).tap(Messages::of("pulled"));
+        let span = until_level(&mut traffic, &[E, F]);
+        traffic.finish();
+
+        let cluster = &traffic.cluster;
+        let needed = cluster.status(E).counters.catch_up_bytes as usize / BLOCK_SIZE;
+        let [primary, all] = [A..B, A..E].map(|it| pulled_from(cluster, it));
+        println!("{span:?}: {all} blocks for {needed}, and {primary} from the primary");
+        assert!(all < needed * 5 / 4 && primary < needed / 50);
+        assert!(span.end - span.start < seconds(5));
+    }
+}
+
+#[test]
+fn a_return_over_nearly_full_links_raises_the_p99_by_under_half() {
+    let mut traffic = after_a_cut(Duration::ZERO);
+    traffic.cluster.world.setup.link_bytes_per_second = Some(80_000_000);
+    traffic.run_for(seconds(1));
+    let before = traffic.run_for(seconds(2));
+    reconnect(&mut traffic);
+    let meanwhile = until_level(&mut traffic, &[E, F]);
+    traffic.finish();
+
+    let [before, meanwhile] = [before, meanwhile].map(|it| traffic.p99(&it, |_| true));
+    println!("{before:?} {meanwhile:?}");
+    assert!(meanwhile < before * 3 / 2, "{before:?} {meanwhile:?}");
+}
+
+#[test]
+fn a_backup_does_not_wait_for_a_neighbour_that_is_stuck() {
+    let mut traffic = after_a_cut(seconds(2));
+    reconnect(&mut traffic).lose(Messages::of("pulled").to([E]));
+    let span = until_level(&mut traffic, &[F]);
+    traffic.finish();
+    assert!(span.end - span.start < seconds(5), "{span:?}");
 }

@@ -64,7 +64,7 @@ impl Replication {
                     let commits = peers.gossip(cx).map(|it| it.1.commit.blocks);
                     due = target.blocks.min(commits.max().unwrap_or(0));
                 }
-                let pace = support.upkeep.pull_pace();
+                let pace = support.upkeep.pull_pace(cx, self.log.is_left_out(cx));
                 self.puller.poll(cx, &mut self.log, peers, view, due, pace);
             }
         }

@@ -26,7 +26,9 @@ use mendlog_datadir::superblock::Remnants;
 use mendlog_replica_api::context::Context;
 use mendlog_replica_api::job::Finished;
 use mendlog_replica_api::message::{Body, Gossip};
-use mendlog_replication::log::{CommitRecorder, Log, LogPuller, Overflow, RelayPicker, pass_on};
+use mendlog_replication::log::{
+    CommitRecorder, Log, LogPuller, Overflow, RelayPicker, Wanted, pass_on,
+};
 use mendlog_replication::repair::Repairer;
 use mendlog_replication::superblock_writer::SuperblockWriter;
 use mendlog_store::{LedgerId, NoteKind};
@@ -397,13 +399,21 @@ impl Replication {
                 self.puller.expected.on_passed(cx, batch.start(), from);
                 self.puller.offer(cx, batch);
             }
-            Body::Pull { view, from: start } => {
+            Body::Pull { view, from: start }
+            | Body::PullPart {
+                view, from: start, ..
+            } => {
+                let until = match body {
+                    Body::PullPart { until, .. } => Some(until),
+                    _ => None,
+                };
+                let wanted = Wanted { from: start, until };
                 if self.leadership.is_some() && cx.peers().contains(from) {
                     support.cluster.on_pull(from);
                 }
                 support
                     .upkeep
-                    .on_pull(from, view, start, &self.node, &self.log, &support.apply);
+                    .on_pull(from, view, wanted, &self.node, &self.log, &support.apply);
             }
             Body::Pulled {
                 view,
