@@ -223,6 +223,17 @@ impl Claims {
                 .filter(|it| it.revision > revision),
             fed: ReplicaSet::NONE,
         };
+        // This runs in every poll, and there is usually nothing to weigh.
+        let agrees = |claim: &RosterClaim| {
+            claim.status.roster == known.roster
+                && claim.addresses.revision <= revision
+                && claim.status.feeder.is_none()
+        };
+        if self.of(cx, known.founding).all(|it| agrees(it.1))
+            && self.0.keys().all(|&it| seats(&known.roster, it))
+        {
+            return verdict;
+        }
 
         let all = self.of(cx, known.founding).map(|(member, it)| Witness {
             member,
