@@ -69,6 +69,29 @@ impl Clocks {
         }
     }
 
+    /// The nearest peers that make a witness set with this replica, or none if its site has too few.
+    pub fn near_witnesses(&self, cx: &Context, reachable: ReplicaSet) -> ReplicaSet {
+        let far = cx.tuning.protocol_timing().far;
+        let statuses = (reachable.iter()).filter_map(|peer| self.peers[peer.index()].status);
+        let round_trips = statuses.map(|it| (it.round_trip, it.replica));
+        let mut near: ByClock<_> = round_trips.filter(|it| it.0 < far).collect();
+        near.sort_unstable();
+        let nearest = near.get(..cx.quorums.witnesses() - 1).unwrap_or_default();
+        nearest.iter().map(|it| it.1).collect()
+    }
+
+    /// The time before which a request must have arrived for [`Self::earliest_stamp`] or [`Self::covers`]
+    /// to accept it. It is far cheaper than they are.
+    pub fn asked_since(&self, cx: &Context) -> Instant {
+        // This replica and the frontend are witnesses without being asked.
+        if cx.quorums.witnesses() <= 2 {
+            return Instant(u64::MAX);
+        }
+        let peers = cx.peers().iter().map(|peer| &self.peers[peer.index()]);
+        let readings = peers.flat_map(|it| it.at_most.iter().chain([&it.upper_bound]).flatten());
+        readings.map(|it| it.instant).max().unwrap_or_default()
+    }
+
     /// The earliest timestamp that a request may get, or `None` until enough replicas have been read
     /// since its arrival to include a right one. `time` is what all the readings give.
     pub fn earliest_stamp(

@@ -17,6 +17,9 @@ use mendlog_replica_api::message::CallId;
 use mendlog_state::StateMachine;
 use mendlog_vsr::BootId;
 
+/// Two of five peers can be asked this often for about as many messages as asking them all once.
+const NEAR_ROUNDS_PER_LINGER: u32 = 3;
+
 /// The requests from one `Forward` message that need the same readings.
 pub(crate) struct WaitingHolds {
     pub arrival: Arrival,
@@ -30,8 +33,10 @@ pub(crate) struct HoldGate {
     /// Oldest first. Each queue needs different clocks, so one that waits for a distant site holds up
     /// no other.
     queues: BTreeMap<(HoldStep, ReplicaId), VecDeque<WaitingHolds>>,
-    /// When the peers were last asked for their clocks.
+    /// When all the peers were last asked for their clocks.
     asked_at: Instant,
+    /// When any were.
+    asked_near_at: Instant,
 }
 
 impl HoldGate {
@@ -73,6 +78,12 @@ impl HoldGate {
     /// Whether no request waits.
     pub fn is_empty(&self) -> bool {
         self.queues.values().all(VecDeque::is_empty)
+    }
+
+    /// Whether any request arrived before `time`.
+    pub fn has_earlier_than(&self, time: Instant) -> bool {
+        let mut oldest = self.queues.values().filter_map(VecDeque::front);
+        oldest.any(|it| it.arrival.at < time)
     }
 
     /// Removes some requests that have their readings. Also returns the earliest timestamp that they
@@ -121,28 +132,51 @@ impl HoldGate {
         }
     }
 
-    /// Whether to ask the peers for their clocks now. New requests share one round in each
-    /// `linger`, and the question is repeated in case it was lost.
-    pub fn should_ask(&mut self, cx: &mut Context) -> bool {
-        if self.is_empty() {
-            return false;
+    /// The peers to ask for their clocks now, if any. New requests share a round.
+    ///
+    /// If the `near` peers are witnesses enough, only they are asked at first, several times in each
+    /// `linger`. All are asked at most once in a `linger`, and again in case the question was lost.
+    pub fn whom_to_ask(&mut self, cx: &mut Context, near: ReplicaSet) -> ReplicaSet {
+        let mut asked = ReplicaSet::NONE;
+        if self.all_due_at(cx, near).is_some_and(|it| it <= cx.now) {
+            asked = cx.peers();
+            self.asked_at = cx.now;
+            self.asked_near_at = cx.now;
+        } else if self.near_due_at(cx, near).is_some_and(|it| it <= cx.now) {
+            asked = near;
+            self.asked_near_at = cx.now;
         }
+        cx.wake_by(self.all_due_at(cx, near));
+        cx.wake_by(self.near_due_at(cx, near));
+        asked
+    }
+
+    fn all_due_at(&self, cx: &Context, near: ReplicaSet) -> Option<Instant> {
+        let gap = cx.tuning.linger.min(cx.tuning.heartbeat);
+        let head_start = if near.is_empty() { Duration::ZERO } else { gap };
+        match self.first_to_ask_for(self.asked_at) {
+            Some(earliest) => Some((earliest + head_start).max(self.asked_at + gap)),
+            None if self.is_empty() => None,
+            None => Some(self.asked_at + cx.tuning.heartbeat),
+        }
+    }
+
+    fn near_due_at(&self, cx: &Context, near: ReplicaSet) -> Option<Instant> {
+        if near.is_empty() {
+            return None;
+        }
+        let gap = cx.tuning.linger.min(cx.tuning.heartbeat) / NEAR_ROUNDS_PER_LINGER;
+        let earliest = self.first_to_ask_for(self.asked_near_at)?;
+        Some(earliest.max(self.asked_near_at + gap))
+    }
+
+    /// The first time at which a question would serve a request that the one `asked_at` does not.
+    fn first_to_ask_for(&self, asked_at: Instant) -> Option<Instant> {
         let unasked = self.queues.values().filter_map(|queue| {
-            let first = queue.partition_point(|it| it.arrival.at < self.asked_at);
+            let first = queue.partition_point(|it| it.arrival.at < asked_at);
             Some(queue.get(first)?.arrival.at)
         });
-        let due = match unasked.min() {
-            None => self.asked_at + cx.tuning.heartbeat,
-            // A reading counts only if it was asked for strictly after the arrival.
-            Some(arrived) => (arrived + Duration::from_nanos(1))
-                .max(self.asked_at + cx.tuning.linger.min(cx.tuning.heartbeat)),
-        };
-        if !cx.due(due) {
-            return false;
-        }
-        self.asked_at = cx.now;
-        // Poll again, to schedule the next round.
-        cx.wake = cx.now;
-        true
+        // A reading counts only if it was asked for strictly after the arrival.
+        Some(unasked.min()? + Duration::from_nanos(1))
     }
 }

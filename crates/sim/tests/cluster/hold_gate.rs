@@ -1,11 +1,11 @@
-//! What a hold or a post waits for before it is stamped, with one of three sites down.
+//! What a hold or a post waits for before it is stamped, in one site and with one of three sites down.
 
 use std::time::Duration;
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{Outcome, Transfer};
 use mendlog_replica::Call;
-use mendlog_sim::{Cluster, Messages, hold, millis, seconds, transfer};
+use mendlog_sim::{Cluster, Messages, hold, micros, millis, seconds, transfer};
 
 use crate::fixtures::*;
 use crate::late_posts::place;
@@ -55,6 +55,48 @@ fn a_hold_from_the_primarys_site_waits_one_round_trip_and_delays_no_payment() {
         assert!(wait_for(&mut cluster, frontend, hold(1, 2, 1, 600)) <= plain + millis(23));
         cluster.submit(frontend, hold(1, 2, 1, 600));
         assert!(wait_for(&mut cluster, frontend, transfer(1, 2, 1)) <= plain + millis(2));
+    }
+}
+
+/// The mean wait of some transfers that follow each other, while other holds keep coming.
+fn wait_among_holds(cluster: &mut Cluster, transfer: impl Fn() -> Transfer) -> Duration {
+    const ROUNDS: u32 = 100;
+    let began = cluster.world.now();
+    for _ in 0..ROUNDS {
+        let token = cluster.submit(A, transfer());
+        while !cluster.is_answered(token) {
+            cluster.submit(A, hold(3, 4, 1, 600));
+            cluster.run_for(micros(100));
+        }
+        cluster.response(token).unwrap();
+    }
+    (cluster.world.now() - began) / ROUNDS
+}
+
+#[test]
+fn in_one_site_a_hold_does_not_wait_for_a_round_of_all_the_clocks() {
+    let mut cluster = six();
+    cluster.run_for(seconds(1));
+    let plain = wait_among_holds(&mut cluster, || transfer(1, 2, 1));
+    let timed = wait_among_holds(&mut cluster, || hold(1, 2, 1, 600));
+    assert!(timed <= plain + micros(950), "{timed:?} against {plain:?}");
+}
+
+#[test]
+fn in_one_site_a_silent_or_wrong_clock_hardly_delays_a_hold() {
+    for peer in [B, C, D, E, F] {
+        for is_silent in [true, false] {
+            let mut cluster = six();
+            cluster.run_for(seconds(1));
+            let usual = wait_for(&mut cluster, A, hold(1, 2, 1, 600));
+            if is_silent {
+                cluster.pause([peer]);
+            } else {
+                cluster.jump_clock([peer], 30);
+            }
+            let wait = wait_for(&mut cluster, A, hold(1, 2, 1, 600));
+            assert!(wait <= usual + millis(5), "{wait:?} against {usual:?}");
+        }
     }
 }
 

@@ -219,7 +219,11 @@ impl Sequencer {
     ) -> Vec<Lookup> {
         let mut lookups = Vec::new();
         self.hold_gate.shed(cx);
-        if !self.hold_gate.is_empty()
+        if self.hold_gate.is_empty() {
+            return lookups;
+        }
+        let may_be_ready = self.hold_gate.has_earlier_than(clocks.asked_since(cx));
+        if (may_be_ready || self.stamper.refusal().is_some())
             && let Some(time) = clocks.time(cx, reachable, logged)
         {
             while let Some((ready, stamp)) = self.hold_gate.pop_ready(cx, clocks, reachable, time) {
@@ -240,8 +244,10 @@ impl Sequencer {
                 self.refuse_holds(holds, rejection);
             }
         }
-        if self.hold_gate.should_ask(cx) {
-            cx.broadcast(cx.peers(), clocks.message(cx, true));
+        let near = clocks.near_witnesses(cx, reachable);
+        let asked = self.hold_gate.whom_to_ask(cx, near);
+        if !asked.is_empty() {
+            cx.broadcast(asked, clocks.message(cx, true));
         }
         lookups
     }
