@@ -5,11 +5,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Instant;
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Credentials;
 use mendlog_replica::{Call, CallToken, Done, Message, Status, Watermark};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot, watch};
 
 use crate::logged_denials::LoggedDenials;
@@ -53,6 +54,8 @@ pub struct Handle(Arc<Inbox>);
 struct Inbox {
     queue: Mutex<Queue>,
     arrived: Notify,
+    /// Ends the driver's [pause](Handle::pause).
+    interrupted: Condvar,
     watermark: watch::Sender<Option<Watermark>>,
     watermark_failure: Mutex<Option<String>>,
     denials: Mutex<LoggedDenials>,
@@ -62,6 +65,8 @@ struct Inbox {
 struct Queue {
     inputs: Vec<Input>,
     calls: Vec<NewCall>,
+    /// Whether any of the inputs was [urgent](Handle::send_urgent).
+    has_urgent: bool,
     sleep: Sleep,
 }
 
@@ -141,6 +146,15 @@ impl Handle {
         self.add(|queue| queue.inputs.push(input));
     }
 
+    /// Like [`Self::send`], for a result that leaves a disk or a thread idle until the driver has taken it.
+    pub(crate) fn send_urgent(&self, done: Done) {
+        self.add(|queue| {
+            queue.inputs.push(Input::Done(done));
+            queue.has_urgent = true;
+        });
+        self.0.interrupted.notify_one();
+    }
+
     /// Queues calls for the driver. `calls` is left empty, and keeps its capacity.
     pub(crate) fn send_calls(&self, calls: &mut Vec<NewCall>) {
         self.add(|queue| queue.calls.append(calls));
@@ -179,10 +193,21 @@ impl Handle {
         }
     }
 
+    /// Blocks the driver's thread `until` a time, or until an urgent input comes. Returns whether it did block.
+    pub(crate) fn pause(&self, until: Instant) -> bool {
+        let mut queue = self.0.queue.lock();
+        let blocks = !queue.has_urgent && Instant::now() < until;
+        if blocks {
+            self.0.interrupted.wait_until(&mut queue, until);
+        }
+        blocks
+    }
+
     /// Takes the queued inputs and calls, by swapping them with these empty vectors.
     pub(crate) fn collect(&self, inputs: &mut Vec<Input>, calls: &mut Vec<NewCall>) {
         let mut queue = self.0.queue.lock();
         queue.sleep = Sleep::Awake;
+        queue.has_urgent = false;
         std::mem::swap(&mut queue.inputs, inputs);
         std::mem::swap(&mut queue.calls, calls);
     }

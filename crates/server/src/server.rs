@@ -24,7 +24,7 @@ use crate::config::{
 };
 use crate::directory_watch::DirectoryWatch;
 use crate::disk::{AtPath, Writer, spawn_space_keeper};
-use crate::inbox::{Handle, Input};
+use crate::inbox::Handle;
 use crate::metrics::Metrics;
 use crate::net::peers::{AddressBook, Links, Runtimes};
 use crate::net::security::TlsError;
@@ -158,8 +158,7 @@ impl Server {
         let handle = Handle::default();
         let watch = DirectoryWatch::start(disk.clone(), data, receipt_key, handle.clone())?;
         let inbox = handle.clone();
-        let (writer, io) =
-            Writer::start(disk.clone(), io, move |done| inbox.send(Input::Done(done)))?;
+        let (writer, io) = Writer::start(disk.clone(), io, move |done| inbox.send_urgent(done))?;
         let connections = rpc::Connections::within(open_files, config.tuning.memory_bytes);
         let mut metrics = Metrics::default();
         metrics.disk = disk.usage();

@@ -39,6 +39,7 @@ mod unreadable;
 mod upkeep;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use life_cycle::Stage;
 use mendlog_base::{Head, Instant, Level};
@@ -117,6 +118,13 @@ impl Replica {
     /// The end of the longest prefix of the log that this replica holds and knows to be committed.
     pub fn committed(&self) -> Head {
         self.replication.log().commit()
+    }
+
+    /// How long the host may leave messages and calls waiting, so that it takes many in one turn. That
+    /// is zero within a site, and otherwise a small part of the round trips that a call waits for anyway.
+    pub fn patience(&self) -> Duration {
+        let round_trip = self.support.cluster.placement().lowest_round_trip();
+        self.cx.tuning.distant_batch_gap(round_trip) / 6
     }
 
     /// What the host should keep away from the data disk, for [`Config::watermark`](crate::Config::watermark).

@@ -55,7 +55,8 @@ impl Clock {
         timer_now + (instant.max(now) - now)
     }
 
-    fn instant(self) -> Instant {
+    /// The current monotonic time.
+    pub(super) fn instant(self) -> Instant {
         Instant(0) + (self.read)(MONOTONIC).saturating_sub(self.started)
     }
 }

@@ -5,22 +5,25 @@
 //! effects to the components that perform them, and sleeps until there is more input or the
 //! replica's deadline arrives. It never blocks on a disk or a socket. On a busier machine each
 //! iteration finds more input, so batches grow by themselves. When it has time to spare, the driver
-//! also runs small non-blocking jobs [inline].
+//! also runs small non-blocking jobs [inline]. Under load, its [pace] decides what it does before it sleeps.
 
 mod clock;
 mod events;
 
 mod inline;
+mod pace;
 mod pool;
 mod timer;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use mendlog_base::MemberSet;
+use mendlog_base::{Instant, MemberSet};
 use mendlog_replica::{Effect, Message, Now, Replica};
 use tokio::runtime;
 use tokio::sync::oneshot;
+use tokio::task::yield_now;
 
 use crate::config::MAX_CALL_DELAY;
 use crate::disk::Writer;
@@ -30,11 +33,13 @@ use crate::metrics::{Metrics, StageTimer};
 use crate::net::peers::{Links, Recipients};
 use crate::net::security::Security;
 use crate::rpc::{BUFFERED_CALLS, Replies};
+use crate::threads::offer_core;
 
 pub use clock::Clock;
 use events::EventLog;
 
 use inline::InlineJobs;
+use pace::{Pace, Rest};
 use pool::Pools;
 use timer::Timer;
 
@@ -49,6 +54,7 @@ pub struct Driver {
     writer: Writer,
     events: EventLog,
     inline_jobs: InlineJobs,
+    pace: Pace,
     stages: StageTimer,
 
     retiring: Option<oneshot::Sender<()>>,
@@ -75,6 +81,7 @@ impl Driver {
             replies,
             events: EventLog::new(metrics.clone()),
             inline_jobs: InlineJobs::default(),
+            pace: Pace::default(),
             stages: metrics.stages.timer(),
 
             retiring: None,
@@ -97,13 +104,14 @@ impl Driver {
         let mut effects = Vec::new();
         loop {
             let now = self.clock.now();
+            let taken = inputs.len() + usize::from(!calls.is_empty());
             inputs.drain(..).for_each(|input| self.take(now, input));
             if !calls.is_empty() {
                 self.replica.call_all(now, calls.drain(..));
                 calls.shrink_to(BUFFERED_CALLS);
             }
 
-            let mut deadline = self.replica.poll(now, &mut effects);
+            let deadline = self.replica.poll(now, &mut effects);
             self.links.follow(
                 self.replica.contacts(),
                 self.replica.roster(),
@@ -129,23 +137,56 @@ impl Driver {
             if let Some(retired) = self.retiring.take_if(|_| self.replica.has_retired()) {
                 retired.send(()).ok();
             }
-            let takes_calls_at = self.replica.takes_calls_at();
-            deadline = deadline.min(takes_calls_at.unwrap_or(deadline));
-            let wait = deadline.max(now.instant) - now.instant;
-            let defers_calls = takes_calls_at.is_some() || wait <= MAX_CALL_DELAY;
-            if wait.is_zero() || !self.inline_jobs.is_empty() || self.inbox.is_ready(defers_calls) {
-                // Yield even when input is waiting, so that the peer links on this thread can send
-                // and receive.
-                tokio::task::yield_now().await;
-                self.run_inline_jobs();
-            } else {
-                tokio::select! {
-                    biased;
-                    () = self.inbox.arrival(defers_calls) => {}
-                    () = timer.wait_until(self.clock.when(deadline)) => {}
+            let committed = self.replica.committed().position;
+            self.pace.on_turn(now.instant, taken, committed);
+            self.wait(&mut timer, now.instant, deadline).await;
+            self.inbox.collect(&mut inputs, &mut calls);
+        }
+    }
+
+    /// Waits for input or for the replica's `deadline`, after a turn that `began` then. The peer links
+    /// on this thread always get to send and receive meanwhile.
+    async fn wait(&mut self, timer: &mut Timer, began: Instant, deadline: Instant) {
+        let takes_calls_at = self.replica.takes_calls_at();
+        let deadline = deadline.min(takes_calls_at.unwrap_or(deadline));
+        let wait = deadline.max(began) - began;
+        let defers_calls = takes_calls_at.is_some() || wait <= MAX_CALL_DELAY;
+        if wait.is_zero() || !self.inline_jobs.is_empty() {
+            yield_now().await;
+            return self.run_inline_jobs();
+        }
+        match self.pace.rest(began, self.replica.patience()) {
+            Rest::Sleep if self.inbox.is_ready(defers_calls) => yield_now().await,
+            Rest::Sleep => {}
+            Rest::Pause(pause) => {
+                yield_now().await;
+                if self.inbox.pause(self.clock.when(began + pause.min(wait))) {
+                    yield_now().await;
                 }
             }
-            self.inbox.collect(&mut inputs, &mut calls);
+            Rest::Poll(longest) => self.poll_inbox(longest, deadline, defers_calls).await,
+        }
+        if self.clock.instant() >= deadline {
+            return yield_now().await;
+        }
+        tokio::select! {
+            biased;
+            () = self.inbox.arrival(defers_calls) => {}
+            () = timer.wait_until(self.clock.when(deadline)) => {}
+        }
+    }
+
+    /// Looks at the sockets and the inbox until there is input, for the `longest` time or until the
+    /// `deadline`. Any other thread that waits for this core gets it, which ends the polling.
+    async fn poll_inbox(&mut self, longest: Duration, deadline: Instant, defers_calls: bool) {
+        yield_now().await;
+        let until = deadline.min(self.clock.instant() + longest);
+        while !self.inbox.is_ready(defers_calls) && self.clock.instant() < until {
+            let displaced = offer_core();
+            yield_now().await;
+            if !displaced.is_zero() {
+                return self.pace.on_displaced(displaced);
+            }
         }
     }
 

@@ -132,6 +132,7 @@ fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
     }
     let me = thread::current();
     let mut done = None;
+    let mut can_wait = false;
     let mut worked_at = Instant::now();
     loop {
         let job = {
@@ -158,8 +159,10 @@ fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
         };
         // Report the last result only after rejoining the idle list, so that a follow-up job reuses
         // this thread instead of starting another.
-        if let Some(done) = done.take() {
-            inbox.send(Input::Done(done));
+        match done.take() {
+            Some(done) if can_wait => inbox.send(Input::Done(done)),
+            Some(done) => inbox.send_urgent(done),
+            None => {}
         }
         release_pages_if_due(priority(lane));
         let job = job.map(|(job, since)| {
@@ -168,6 +171,8 @@ fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
         });
         match job {
             Some(job) => {
+                // A batch is resolved while it is replicated, which takes longer.
+                can_wait = job.has_time_to_spare() || lane == Lane::Resolve;
                 done = Some(if job.has_time_to_spare() {
                     unhurried::run(|| job.run())
                 } else {

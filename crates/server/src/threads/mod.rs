@@ -8,7 +8,7 @@ mod heap;
 mod overflow;
 mod priority;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use tokio::runtime::{Builder, Handle};
@@ -54,6 +54,15 @@ pub fn spawn_runtime_with(
         runtime.block_on(heap::release_pages_forever(priority))
     })?;
     Ok(handle)
+}
+
+/// Lets any thread run that is waiting for the calling thread's core. Returns for how long one has.
+pub fn offer_core() -> Duration {
+    /// The system call alone takes a fraction of this, and another thread's turn takes more.
+    const SWITCH: Duration = Duration::from_micros(15);
+    let began = Instant::now();
+    thread::yield_now();
+    began.elapsed().saturating_sub(SWITCH)
 }
 
 /// Starts the threads that prefault memory for the ledger's in-memory accounts, before they are
