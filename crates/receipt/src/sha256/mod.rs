@@ -1,11 +1,13 @@
 //! SHA-256 of short inputs. Each replica computes three such hashes for every log entry.
 //!
 //! Padding the input here and calling the library's compression function once takes about a fifth
-//! less time for each entry than the library's streaming interface does. With AVX-512,
-//! it is faster still to hash sixteen inputs at once.
+//! less time for each entry than the library's streaming interface does. It is faster still to
+//! hash several inputs at once: sixteen with AVX-512, and otherwise two with the SHA instructions.
 
 #[cfg(target_arch = "x86_64")]
 mod lanes;
+#[cfg(target_arch = "x86_64")]
+mod pairs;
 
 use sha2::block_api::compress256;
 use sha2::{Digest, Sha256};
@@ -21,6 +23,19 @@ const MIN_PADDING: usize = 9;
 /// SHA-256's initial state, from FIPS 180-4.
 const INITIAL_STATE: [u32; 8] = [
     0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
+];
+
+/// The constants of its 64 rounds.
+#[cfg(target_arch = "x86_64")]
+const ROUND_CONSTANTS: [u32; 64] = [
+    0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
+    0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
+    0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
+    0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967,
+    0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85,
+    0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070,
+    0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
+    0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
 ];
 
 /// Hashes the concatenation of `parts`. If the padded input does not fit in `BLOCKS` blocks of 64
@@ -61,6 +76,15 @@ pub fn hash_each_padded<'a>(
             }
         }
     }
+    #[cfg(target_arch = "x86_64")]
+    if let Some(sha) = pairs::ShaInstructions::detect() {
+        while done + 2 <= count {
+            for hash in sha.hash([input(done), input(done + 1)]) {
+                output(done, hash);
+                done += 1;
+            }
+        }
+    }
     (done..count).for_each(|index| output(index, hash_padded(input(index))));
 }
 
@@ -71,6 +95,12 @@ pub fn hash_each_prefixed(prefix: u8, blocks: &[Block]) -> Vec<[u8; 32]> {
     if let Some(simd) = pulp::x86::V4::try_new() {
         for inputs in blocks.as_chunks().0 {
             hashes.extend_from_slice(&lanes::hash_prefixed(simd, prefix, inputs));
+        }
+    }
+    #[cfg(target_arch = "x86_64")]
+    if let Some(sha) = pairs::ShaInstructions::detect() {
+        for inputs in blocks[hashes.len()..].as_chunks().0 {
+            hashes.extend_from_slice(&sha.hash_prefixed(prefix, inputs));
         }
     }
     let rest = blocks[hashes.len()..].iter();
@@ -132,7 +162,7 @@ mod tests {
             let blocks = pad_in_place(&mut buffer, input.len());
             buffer[..blocks].to_vec()
         }));
-        for count in [0, 1, 15, 16, 17, 300] {
+        for count in [0, 1, 2, 15, 16, 17, 300] {
             let alone: Vec<_> = (0..count).map(|i| sha256::<3>(&[input(i)])).collect();
             let mut together = vec![[0; 32]; count];
             hash_each_padded(count, |i| &padded[i], |i, hash| together[i] = hash);
@@ -143,6 +173,15 @@ mod tests {
                 .iter()
                 .map(|block: &Block| sha256::<2>(&[&[0x81], block]));
             assert_eq!(hash_each_prefixed(0x81, &blocks), Vec::from_iter(alone));
+        }
+    }
+
+    #[test]
+    fn a_prefixed_block_may_end_with_any_byte() {
+        for last in 0..=u8::MAX {
+            let blocks = [[last; BLOCK_SIZE], [!last; BLOCK_SIZE]];
+            let alone = blocks.map(|block| sha256::<2>(&[&[1], &block]));
+            assert_eq!(hash_each_prefixed(1, &blocks), alone);
         }
     }
 }
