@@ -16,6 +16,7 @@ mod roster;
 mod time;
 mod token_bucket;
 pub mod varint;
+pub mod x86_v3;
 
 pub use few::Few;
 pub use head::{Hash, Head, Position};

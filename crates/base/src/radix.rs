@@ -8,6 +8,11 @@ const MIN_ITEMS: usize = 512;
 
 /// Sorts `items` by `key`, keeping items with equal keys in their order.
 pub fn sort_by_key<T: Copy>(items: &mut Vec<T>, key: impl Fn(&T) -> u32) {
+    sort_by_key_with(items, &mut Vec::new(), key);
+}
+
+/// Like [`sort_by_key`], with a list whose memory it may use, or swap with that of `items`.
+pub fn sort_by_key_with<T: Copy>(items: &mut Vec<T>, sorted: &mut Vec<T>, key: impl Fn(&T) -> u32) {
     if items.len() < MIN_ITEMS {
         return items.sort_by_key(key);
     }
@@ -20,7 +25,7 @@ pub fn sort_by_key<T: Copy>(items: &mut Vec<T>, key: impl Fn(&T) -> u32) {
     };
     let passes = highest / MAX_DIGIT_BITS + 1;
     let digit_bits = highest / passes + 1;
-    let mut sorted = items.clone();
+    sorted.resize(items.len(), items[0]);
     for pass in 0..passes {
         let digit = |item: &T| (key(item) >> (pass * digit_bits)) as usize % (1 << digit_bits);
         let mut next = vec![0; 1 << digit_bits];
@@ -34,7 +39,7 @@ pub fn sort_by_key<T: Copy>(items: &mut Vec<T>, key: impl Fn(&T) -> u32) {
             sorted[*place] = *item;
             *place += 1;
         }
-        std::mem::swap(items, &mut sorted);
+        std::mem::swap(items, sorted);
     }
 }
 

@@ -23,34 +23,63 @@ const TOP_BITS: u64 = 0x8080_8080_8080_8080;
 /// whose sizes vary at random. It may reserve seven bytes more than it uses.
 #[inline(always)]
 pub fn put_branchless(out: &mut Vec<u8>, number: u64) {
-    let last = (number | 1).ilog2() as usize / 7;
-    let mut word = spread(number);
-    if last >= 8 {
-        // The ninth byte's top bit is the number's, which is also whether a tenth byte follows.
-        let end = out.len() + last + 1;
-        out.extend_from_slice(&(word | TOP_BITS).to_le_bytes());
-        out.extend_from_slice(&[(number >> 56) as u8, 1]);
-        return out.truncate(end);
+    let (goes_on, length) = size_of_encoding(number);
+    let end = out.len() + length;
+    out.extend_from_slice(&(spread(number) | goes_on).to_le_bytes());
+    if length > 8 {
+        out.extend_from_slice(&last_two_bytes(number));
     }
-    word |= TOP_BITS & ((1 << (8 * last)) - 1);
-    let end = out.len() + last + 1;
-    out.extend_from_slice(&word.to_le_bytes());
     out.truncate(end);
+}
+
+/// The ninth byte's top bit is the number's, which is also whether a tenth byte follows.
+#[inline(always)]
+fn last_two_bytes(number: u64) -> [u8; 2] {
+    [(number >> 56) as u8, 1]
 }
 
 /// Writes the encoding of `number` at the start of `out`, and returns its length. Like
 /// [`put_branchless`], it may overwrite bytes beyond that.
 #[inline(always)]
 pub fn write(out: &mut [u8; MAX_SIZE], number: u64) -> usize {
-    let last = (number | 1).ilog2() as usize / 7;
-    let goes_on = if last >= 8 {
-        out[8..].copy_from_slice(&[(number >> 56) as u8, 1]);
-        TOP_BITS
-    } else {
-        TOP_BITS & ((1 << (8 * last)) - 1)
-    };
+    let (goes_on, length) = size_of_encoding(number);
     out[..8].copy_from_slice(&(spread(number) | goes_on).to_le_bytes());
-    last + 1
+    out[8..].copy_from_slice(&last_two_bytes(number));
+    length
+}
+
+/// Does the same as [`write`], in half the time if numbers are nearly always below 2^28.
+#[inline(always)]
+pub fn write_small(out: &mut [u8; MAX_SIZE], number: u64) -> usize {
+    if number >= 1 << 28 {
+        return write(out, number);
+    }
+    let (goes_on, length) = size_of_encoding(number);
+    let mut word = number as u32 & 0x3fff | (number as u32 >> 14) << 16;
+    word += word & 0x3f80_3f80;
+    out[..4].copy_from_slice(&(word | goes_on as u32).to_le_bytes());
+    length
+}
+
+/// Returns the top bits of the first eight bytes of a number's encoding, and the encoding's length.
+#[inline(always)]
+fn size_of_encoding(number: u64) -> (u64, usize) {
+    // These are by the count of leading zeros. Finding the highest bit instead is slow on AMD processors.
+    const SIZES: &([u64; 65], [u8; 65]) = &{
+        let mut sizes = ([TOP_BITS; 65], [0; 65]);
+        let mut zeros = 0;
+        while zeros <= 64 {
+            let last = 63_usize.saturating_sub(zeros) / 7;
+            if last < 8 {
+                sizes.0[zeros] &= (1 << (8 * last)) - 1;
+            }
+            sizes.1[zeros] = last as u8 + 1;
+            zeros += 1;
+        }
+        sizes
+    };
+    let zeros = number.leading_zeros() as usize;
+    (SIZES.0[zeros], usize::from(SIZES.1[zeros]).min(MAX_SIZE))
 }
 
 /// Returns the encoding of `number`, if that has nine bytes.
@@ -64,9 +93,10 @@ pub fn nine_bytes(number: u64) -> Option<[u8; 9]> {
 /// Puts the lowest 56 bits of `number` in the low seven bits of each byte.
 #[inline(always)]
 fn spread(number: u64) -> u64 {
-    let mut word = number & 0x0fff_ffff | (number >> 28) << 32;
-    word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
-    word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1
+    let mut word = number & 0x0fff_ffff | (number >> 28 & 0x0fff_ffff) << 32;
+    // Adding bits to themselves moves them up by one, and adding them three times by two.
+    word += 3 * (word & 0x0fff_c000_0fff_c000);
+    word + (word & 0x3f80_3f80_3f80_3f80)
 }
 
 /// Does the same as [`take`], with no branch on the count of bytes.
@@ -85,13 +115,27 @@ pub fn take_branchless(bytes: &mut &[u8]) -> Option<u64> {
 #[inline(always)]
 pub fn in_word(word: u64) -> Option<(u64, usize)> {
     let ends = !word & TOP_BITS;
-    let last = (ends.trailing_zeros() as usize / 8).min(7);
+    let last = ends.trailing_zeros() as usize / 8;
     let mut number = word & (ends ^ ends.wrapping_sub(1));
     number = number & 0x007f_007f_007f_007f | (number & 0x7f00_7f00_7f00_7f00) >> 1;
     number = number & 0x0000_3fff_0000_3fff | (number & 0x3fff_0000_3fff_0000) >> 2;
     number = number & 0x0fff_ffff | (number >> 32) << 28;
     let is_shortest = (number | 1) >> (7 * last) != 0;
     (ends != 0 && is_shortest).then_some((number, last + 1))
+}
+
+/// Does the same as [`in_word`], in half the time if numbers are nearly always below 2^28.
+#[inline(always)]
+pub fn small_in_word(word: u64) -> Option<(u64, usize)> {
+    let ends = !word as u32 & TOP_BITS as u32;
+    if ends == 0 {
+        return in_word(word);
+    }
+    let last = ends.trailing_zeros() as usize / 8;
+    let mut number = word as u32 & (ends ^ (ends - 1));
+    number = number & 0x007f_007f | (number & 0x7f00_7f00) >> 1;
+    number = number & 0x3fff | (number >> 16) << 14;
+    ((number | 1) >> (7 * last) != 0).then_some((number.into(), last + 1))
 }
 
 /// Decodes a number from the front of `bytes`, and advances past it. Returns `None` if the encoding
@@ -115,7 +159,13 @@ pub fn take(bytes: &mut &[u8]) -> Option<u64> {
 /// negative numbers are short too.
 #[inline(always)]
 pub fn put_signed(out: &mut Vec<u8>, number: i64) {
-    put_branchless(out, ((number << 1) ^ (number >> 63)) as u64);
+    put_branchless(out, zigzag(number));
+}
+
+/// The number that [`put_signed`] encodes.
+#[inline(always)]
+pub fn zigzag(number: i64) -> u64 {
+    ((number << 1) ^ (number >> 63)) as u64
 }
 
 /// Decodes a number that was written by [`put_signed`].
@@ -156,10 +206,15 @@ mod tests {
             let mut written = [0; MAX_SIZE];
             let length = write(&mut written, number);
             assert_eq!(written[..length].repeat(3), plain);
+            let mut written = [0; MAX_SIZE];
+            let length = write_small(&mut written, number);
+            assert_eq!(written[..length].repeat(3), plain);
             for place in 0..plain.len() {
                 for byte in [0, 1, 0x7f, 0x80, 0xff] {
                     let mut changed = [&plain[..], &[byte; 8]].concat();
                     changed[place] = byte;
+                    let word = u64::from_le_bytes(*changed.first_chunk().unwrap());
+                    assert_eq!(small_in_word(word), in_word(word));
                     for length in 0..=changed.len() {
                         let (mut one, mut other) = (&changed[..length], &changed[..length]);
                         assert_eq!(take(&mut one), take_branchless(&mut other));

@@ -5,6 +5,7 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
 use mendlog_base::hash_table::{Hasher, Index, Slot, Tag};
 use mendlog_base::memory::Burst;
+use mendlog_base::x86_v3;
 
 use crate::{AccountId, Prepared, PreparedBatch};
 
@@ -27,12 +28,17 @@ impl AccountIndex {
         Self(Arc::new(Shared { hasher, index }))
     }
 
-    /// Notes in each transfer where its accounts are. This never blocks: while an account is being
-    /// added, it leaves some transfers' accounts for the ledger to find.
-    pub fn find_slots(&self, batch: &mut PreparedBatch) {
+    /// Notes in each transfer from index `start` on where its accounts are. This never blocks: while an
+    /// account is being added, it leaves some transfers' accounts for the ledger to find.
+    pub fn find_slots(&self, batch: &mut PreparedBatch, start: usize) {
+        x86_v3!(self.find_slots_of(&mut batch.operations[start..]));
+    }
+
+    #[inline(always)]
+    fn find_slots_of(&self, operations: &mut [Prepared]) {
         let mut tags = [[0; 2]; PREFETCH_COUNT];
         let mut slots = [Slot::MAX; 2 * PREFETCH_COUNT];
-        for operations in batch.operations.chunks_mut(PREFETCH_COUNT) {
+        for operations in operations.chunks_mut(PREFETCH_COUNT) {
             if operations.iter().all(|it| it.as_transfer().is_none()) {
                 continue;
             }

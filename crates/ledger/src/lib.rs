@@ -84,7 +84,7 @@ pub use operation::{
     Transfer, TransferKind,
 };
 pub use posting::{AccountHead, Link, PackedLink, Posting, Side, StatementLink};
-pub use prepared::{Prepared, PreparedBatch, PreparedTransfer};
+pub use prepared::{Kind as PreparedKind, Prepared, PreparedBatch, PreparedTransfer, References};
 pub use request::{Invalid, MAX_ITEMS, Request, RequestBuilder, RequestId};
 pub use restores::{Restores, StaleCursor};
 pub use returns::{AcceptedReturn, KeySeed, MacKey};

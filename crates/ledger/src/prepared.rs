@@ -5,6 +5,7 @@
 //! read, with its accounts' slots, in half the space of an [`Operation`]. The batch keeps the rest
 //! beside it, so the stages after applying need not decode the log again.
 
+use std::hint::select_unpredictable;
 use std::num::NonZeroU64;
 
 use mendlog_base::Timestamp;
@@ -34,6 +35,22 @@ pub struct PreparedBatch {
     /// Whether any transfer opens or closes a hold.
     pub(crate) names_holds: bool,
     has_loaded: bool,
+}
+
+/// The references of a [`PreparedBatch`].
+#[derive(Clone, Copy)]
+pub struct References<'a> {
+    text: &'a [u8],
+    ends: &'a [u32],
+}
+
+impl<'a> References<'a> {
+    /// Returns the UTF-8 of the reference of the operation with this index.
+    #[inline(always)]
+    pub fn get(self, index: usize) -> &'a [u8] {
+        let start = index.checked_sub(1).map_or(0, |it| self.ends[it]);
+        &self.text[start as usize..self.ends[index] as usize]
+    }
 }
 
 /// One operation of a [`PreparedBatch`].
@@ -96,7 +113,8 @@ pub(crate) enum Naming {
 
 /// A [`TransferKind`] without its fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Kind {
+#[expect(missing_docs, reason = "each is described in `TransferKind`")]
+pub enum Kind {
     Immediate,
     Funding,
     Hold,
@@ -137,6 +155,31 @@ impl Prepared {
 }
 
 impl PreparedTransfer {
+    /// The transfer's kind.
+    #[inline(always)]
+    pub fn kind(&self) -> Kind {
+        self.kind
+    }
+
+    /// The hold that it closes, or nil. Kinds vary at random, so this and the next two take no branch.
+    #[inline(always)]
+    pub fn closed_hold(&self) -> TransferId {
+        select_unpredictable(self.kind.closes_hold(), self.hold, TransferId::NIL)
+    }
+
+    /// The timeout of a hold, or else 0.
+    #[inline(always)]
+    pub fn timeout_seconds(&self) -> u32 {
+        let is_hold = matches!(self.kind, Kind::Hold | Kind::FirmHold);
+        select_unpredictable(is_hold, self.detail, 0)
+    }
+
+    /// The reason of a void, or else none.
+    #[inline(always)]
+    pub fn void_reason(&self) -> Reason {
+        Reason(select_unpredictable(self.kind == Kind::Void, self.detail, 0).to_le_bytes())
+    }
+
     /// Whether it is a post, a void or an expiry.
     pub fn closes_hold(&self) -> bool {
         self.kind.closes_hold()
@@ -264,11 +307,13 @@ impl PreparedBatch {
         }
     }
 
-    /// Returns the UTF-8 of the reference of the operation with this index.
+    /// The operations' references.
     #[inline(always)]
-    pub fn reference(&self, index: usize) -> &[u8] {
-        let start = index.checked_sub(1).map_or(0, |it| self.reference_ends[it]);
-        &self.references[start as usize..self.reference_ends[index] as usize]
+    pub fn references(&self) -> References<'_> {
+        References {
+            text: &self.references,
+            ends: &self.reference_ends,
+        }
     }
 
     /// Whether every operation is a transfer.

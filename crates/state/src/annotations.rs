@@ -139,6 +139,7 @@ impl SegmentAnnotations {
     }
 
     /// Encodes the annotations as leaf bodies. The result is empty if there are none.
+    #[inline(always)]
     pub fn encode(&self, is_packed: bool) -> Vec<Vec<u8>> {
         let mut writer = RowWriter::default();
         let mut balances = self.balances.iter().peekable();

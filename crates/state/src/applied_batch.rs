@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use mendlog_base::memory::prefetch_all;
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{Operation, Outcome, PreparedTransfer, RequestId, TransferKind};
+use mendlog_ledger::{Operation, Outcome, PreparedKind as Kind, PreparedTransfer, RequestId};
 use mendlog_store::Batch;
 
 use crate::Entry;
@@ -31,7 +31,7 @@ pub(crate) struct AppliedBatch {
 
 /// One entry of an [`AppliedBatch`].
 pub(crate) enum EntryView<'a> {
-    /// A transfer that ran, and has no author, no annex and no terms.
+    /// A transfer that ran, is no note or return, and has no author, no annex and no terms.
     Transfer(TransferView<'a>),
     /// Any entry, with its whole attachment.
     Other(Entry, Recipients),
@@ -46,7 +46,6 @@ pub(crate) struct TransferView<'a> {
     pub outcome: Outcome,
     pub recipients: Recipients,
     pub transfer: &'a PreparedTransfer,
-    pub kind: TransferKind,
     /// The reference's UTF-8.
     pub reference: &'a [u8],
 }
@@ -58,25 +57,6 @@ impl EntryView<'_> {
         match self {
             Self::Transfer(view) => view.recipients,
             Self::Other(_, recipients) => *recipients,
-        }
-    }
-
-    /// Returns the entry as queries do.
-    #[inline]
-    pub fn into_entry(self) -> Entry {
-        match self {
-            Self::Other(entry, _) => entry,
-            Self::Transfer(view) => {
-                let transfer = view.transfer.whole(view.kind, view.reference);
-                Entry {
-                    position: view.position,
-                    time: view.time,
-                    request: view.request.copied(),
-                    result: Some((Operation::Transfer(transfer), view.outcome)),
-                    author: None,
-                    annex: Default::default(),
-                }
-            }
         }
     }
 }
@@ -103,7 +83,7 @@ impl AppliedBatch {
     }
 
     /// Calls `visit` with each entry, in order.
-    #[inline]
+    #[inline(always)]
     pub fn visit(&self, mut visit: impl FnMut(EntryView)) {
         let decoded = &*self.decoded;
         let is_well_formed = decoded.is_well_formed();
@@ -125,48 +105,70 @@ impl AppliedBatch {
     #[inline(always)]
     fn visit_transfers(
         &self,
-        offsets: Range<usize>,
+        mut offsets: Range<usize>,
         groups: &mut &[Group],
+        visit: &mut impl FnMut(EntryView),
+    ) {
+        let stamp = self.batch().stamp();
+        let operations = self.decoded.prepared.operations();
+        let references = self.decoded.prepared.references();
+        let records = &self.records[..operations.len()];
+        let recipients = &self.recipients[..operations.len()];
+        while !offsets.is_empty() {
+            while groups[0].operations.end <= offsets.start {
+                *groups = &groups[1..];
+            }
+            let request = groups[0].request.as_ref();
+            let end = groups[0].operations.end.min(offsets.end);
+            for offset in std::mem::replace(&mut offsets.start, end)..end {
+                if let Some(later) = operations.get(offset + PREFETCH_AHEAD) {
+                    prefetch_all(later);
+                }
+                let transfer = operations[offset].as_transfer();
+                let transfer = transfer.expect("any other operation is unusual");
+                match records[offset].outcome() {
+                    Some(outcome) if !matches!(transfer.kind(), Kind::Note | Kind::Return) => {
+                        visit(EntryView::Transfer(TransferView {
+                            position: Position(stamp.first.0 + offset as u64),
+                            time: stamp.time,
+                            request,
+                            outcome,
+                            recipients: recipients[offset],
+                            transfer,
+                            reference: references.get(offset),
+                        }));
+                    }
+                    _ => self.visit_whole_transfer(offset, transfer, request, visit),
+                }
+            }
+        }
+    }
+
+    /// Visits an ordinary transfer as any entry.
+    #[inline(never)]
+    fn visit_whole_transfer(
+        &self,
+        offset: usize,
+        transfer: &PreparedTransfer,
+        request: Option<&RequestId>,
         visit: &mut impl FnMut(EntryView),
     ) {
         let prepared = &self.decoded.prepared;
         let stamp = self.batch().stamp();
-        for offset in offsets {
-            while groups[0].operations.end <= offset {
-                *groups = &groups[1..];
-            }
-            if let Some(later) = prepared.operations().get(offset + PREFETCH_AHEAD) {
-                prefetch_all(later);
-            }
-            let request = groups[0].request.as_ref();
-            let position = stamp.first + offset as u64;
-            let recipients = self.recipients[offset];
-            let transfer = prepared.operations()[offset].as_transfer();
-            let transfer = transfer.expect("any other operation is unusual");
-            match self.records[offset].outcome() {
-                Some(outcome) => visit(EntryView::Transfer(TransferView {
-                    position,
-                    time: stamp.time,
-                    request,
-                    outcome,
-                    recipients,
-                    transfer,
-                    kind: prepared.kind_of(transfer),
-                    reference: prepared.reference(offset),
-                })),
-                None => {
-                    let placeholder = Entry {
-                        position,
-                        time: stamp.time,
-                        request: request.copied(),
-                        result: None,
-                        author: None,
-                        annex: Default::default(),
-                    };
-                    visit(EntryView::Other(placeholder, recipients));
-                }
-            }
-        }
+        let whole = transfer.whole(
+            prepared.kind_of(transfer),
+            prepared.references().get(offset),
+        );
+        let outcome = self.records[offset].outcome();
+        let entry = Entry {
+            position: stamp.first + offset as u64,
+            time: stamp.time,
+            request: request.copied(),
+            result: outcome.map(|it| (Operation::Transfer(whole), it)),
+            author: None,
+            annex: Default::default(),
+        };
+        visit(EntryView::Other(entry, self.recipients[offset]));
     }
 
     /// Visits the entries that end in the batch's `nth` block, by parsing it.
@@ -196,7 +198,7 @@ pub(crate) mod tests {
     use mendlog_base::{Head, View};
     use mendlog_ledger::{
         Account, AccountId, BankId, Caller, ClientId, Currency, Ledger, Original, Posting, Reason,
-        Reference, Request, Transfer, TransferId,
+        Reference, Request, Transfer, TransferId, TransferKind,
     };
     use mendlog_store::LedgerId;
 

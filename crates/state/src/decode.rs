@@ -3,14 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use mendlog_base::{Level, Position};
+use mendlog_base::{Level, Position, x86_v3};
 use mendlog_ledger::{
     AccountIndex, Annex, Author, Caller, JointRequest, KeySeed, Operation, Prepared, PreparedBatch,
     RequestId, Transfer, TransferId,
 };
-use mendlog_store::Batch;
+use mendlog_store::{Batch, LogBlock};
 
-use crate::payload::{Label, Payload, payloads, prefetched, visit_whole};
+use crate::payload::{Label, Parser, Payload, prefetched, visit_whole};
+
+/// Accounts are looked up after this many operations, which are then still in the processor's cache.
+const FOUND_TOGETHER: usize = 256;
 
 /// A batch, decoded into requests and operations.
 pub(crate) struct Decoded {
@@ -55,6 +58,37 @@ struct Decoder {
 
 impl Decoder {
     #[inline(always)]
+    fn add_block(&mut self, block: &LogBlock) {
+        let mut parser = Parser::new(block);
+        let mut entries = block.entries();
+        let mut next = entries.next();
+        while let Some(entry) = &next {
+            let payload = parser.parse(entry);
+            self.add(&payload);
+            next = entries.next();
+            // The request's other items are nearly always bare transfers, whose labels need no look.
+            if let (Some(group), Some(mut label), []) =
+                (&mut self.group, payload.label, payload.author)
+            {
+                while label.index + 1 < label.count
+                    && let Some(entry) = &next
+                    && let Some((bytes, around)) = parser.bare_transfer(entry)
+                    && self.decoded.prepared.push_compact(bytes, around)
+                {
+                    label.index += 1;
+                    next = entries.next();
+                }
+                group.operations.end = self.decoded.prepared.operations().len();
+                parser.skip_through(label);
+                self.expected = label.next();
+            }
+            if self.expected.is_none() {
+                self.decoded.groups.extend(self.group.take());
+            }
+        }
+    }
+
+    #[inline(always)]
     fn add(&mut self, payload: &Payload) {
         let decoded = &mut self.decoded;
         if let Some(&seed) = payload.key_seed {
@@ -85,9 +119,6 @@ impl Decoder {
         } else {
             // A copy, so that the usual entry need not be put in memory for this call.
             self.add_any(*payload);
-        }
-        if self.expected.is_none() {
-            self.decoded.groups.extend(self.group.take());
         }
     }
 
@@ -148,11 +179,14 @@ impl Decoded {
             expected: None,
             requests: 0,
         };
+        let mut found = 0;
         for block in prefetched(batch.blocks()) {
-            payloads(block).for_each(
-                #[inline(always)]
-                |payload| decoder.add(&payload),
-            );
+            x86_v3!(decoder.add_block(block));
+            let prepared = &mut decoder.decoded.prepared;
+            if prepared.operations().len() >= found + FOUND_TOGETHER {
+                accounts.find_slots(prepared, found);
+                found = prepared.operations().len();
+            }
         }
         let mut decoded = decoder.decoded;
         if !decoded.joint.is_empty() {
@@ -165,7 +199,7 @@ impl Decoded {
         {
             decoded.prepared.note_author(group.operations.clone());
         }
-        accounts.find_slots(&mut decoded.prepared);
+        accounts.find_slots(&mut decoded.prepared, found);
         decoded
     }
 

@@ -94,9 +94,14 @@ mod lanes {
                 for (words, word) in v.iter_mut().zip(INITIAL_STATE) {
                     *words = simd.splat_u32s(word);
                 }
-                for _ in 0..7 {
-                    round(simd, &mut v, &mut m);
-                }
+                // Twelve of the message's words are 0. The compiler drops those only if there is no loop.
+                round(simd, &mut v, &mut m);
+                round(simd, &mut v, &mut m);
+                round(simd, &mut v, &mut m);
+                round(simd, &mut v, &mut m);
+                round(simd, &mut v, &mut m);
+                round(simd, &mut v, &mut m);
+                round(simd, &mut v, &mut m);
                 for (word, row) in rows.0.iter_mut().enumerate() {
                     S::as_mut_simd_u32s(row).0[vector] = simd.xor_u32s(v[word], v[word + 8]);
                 }

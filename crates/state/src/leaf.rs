@@ -86,7 +86,7 @@ impl LeafEncoder {
         self.public_from.is_some_and(|first| first <= position)
     }
 
-    #[inline]
+    #[inline(always)]
     fn outcome_in_leaf(&self, position: Position, outcome: Outcome) -> Outcome {
         match self.masked_from {
             Some(first) if first <= position => outcome.for_counterparty(),
@@ -110,7 +110,8 @@ impl LeafEncoder {
         let is_accepted = outcome == Some(Outcome::Accepted);
         let attachment = if is_accepted { entry.attachment() } else { &[] };
         self.buffer.resize(ENTRY_ROOM, 0);
-        let mut message = begin_entry(&mut self.buffer, entry.position, entry.shown_time());
+        let message = Message::new(&mut self.buffer);
+        let mut message = begin_entry(message, entry.position, entry.shown_time());
         message.body(&entry, shown, attachment, TransferForm::WHOLE);
         let length = message.length();
         (&self.buffer[..length], opening)
@@ -156,8 +157,11 @@ fn has_private_field(entry: &Entry) -> bool {
 }
 
 #[inline(always)]
-fn begin_entry(buffer: &mut [u8], position: Position, time: Timestamp) -> Message<'_> {
-    let mut message = Message::new(buffer);
+fn begin_entry<const SHORT: bool>(
+    mut message: Message<SHORT>,
+    position: Position,
+    time: Timestamp,
+) -> Message<SHORT> {
     message.number(1, position.0);
     message.time(2, time.0);
     message
@@ -191,7 +195,7 @@ impl EntrySink for LeafHasher {
         const { assert!(PLAIN_ENTRY_ROOM <= LeafBatch::ROOM) };
         let PlainEntry { position, time, .. } = entry;
         let shown = self.encoder.outcome_in_leaf(position, entry.outcome);
-        let mut message = begin_entry(self.batch.room(), position, time);
+        let mut message = begin_entry(Message::short(self.batch.room()), position, time);
         message.plain_body(&entry, shown, TransferForm::WHOLE);
         let length = message.length();
         let opening = (self.encoder).opening(time, position, entry.request, Some(entry.outcome));

@@ -7,7 +7,7 @@
 use std::ops::{ControlFlow, Range};
 use std::sync::{Arc, OnceLock};
 
-use mendlog_base::{Head, Level, Position};
+use mendlog_base::{Head, Level, Position, x86_v3};
 use mendlog_ledger::{BankId, Cycle, Link};
 use mendlog_receipt::TreeHash;
 use mendlog_store::{BODY_SIZE, Batch, BlockRef, Geometry, Store, TableWriter};
@@ -401,7 +401,7 @@ impl OpenSegment {
         } else {
             0
         };
-        let annotations = self.contents.read().annotations.encode(self.is_packed);
+        let annotations = x86_v3!(self.contents.read().annotations.encode(self.is_packed));
         let annotation_leaves = count(annotations.len());
         leaves.extend(annotations);
         leaves.extend(self.contents.read().bank_index().encode(self.is_packed));

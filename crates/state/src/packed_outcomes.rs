@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 
-use mendlog_base::Position;
+use mendlog_base::{Position, x86_v3};
 use mendlog_ledger::PackedLink;
 use mendlog_store::{BODY_SIZE, Block, Damage, Store, Table};
 
@@ -40,7 +40,7 @@ impl Recent {
     fn put(&mut self, link: PackedLink, distance: u64, out: &mut [u8], end: &mut usize) -> u8 {
         use std::hint::select_unpredictable as select;
         let [last, earlier] = self.0;
-        let bytes = u64::from((distance | 1).ilog2() / 8 + 1);
+        let bytes = u64::from(8 - (distance | 1).leading_zeros() / 8);
         let code = select(distance == earlier, REPEAT + 1, bytes);
         let code = select(distance == last, REPEAT, code);
         let code = select(link.0 == 0, 0, code);
@@ -74,6 +74,7 @@ impl Recent {
 }
 
 /// Packs a group whose first entry is at `first`, and returns its length.
+#[inline(always)]
 fn put_group(records: &[OutcomeRecord], first: Position, out: &mut [u8]) -> usize {
     let mut recent = Recent::default();
     let mut end = 0;
@@ -139,7 +140,7 @@ pub(crate) fn encode<'a>(
         ends.clear();
     };
     for (group, position) in groups.zip((first.0..).step_by(GROUP_RECORDS)) {
-        let length = put_group(group, Position(position), &mut bytes[used..]);
+        let length = x86_v3!(put_group(group, Position(position), &mut bytes[used..]));
         if 1 + 2 * (ends.len() + 1) + used + length > BODY_SIZE {
             close(&mut ends, &bytes[..used]);
             bytes.copy_within(used..used + length, 0);

@@ -17,7 +17,7 @@ use mendlog_base::memory::prefetch_all;
 use mendlog_base::{Head, Level, Position, Timestamp};
 use mendlog_ledger::compact::{self, Surroundings};
 use mendlog_ledger::{Author, CertificateSerial, Control, Operation, Step};
-use mendlog_store::{Batch, BatchWriter, LogBlock, Piece};
+use mendlog_store::{Batch, BatchWriter, LogBlock, Piece, RawEntry};
 
 pub(crate) use self::label::Label;
 pub use self::seal::{
@@ -229,70 +229,106 @@ fn take_author<'a>(tag: u8, bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
 /// Parses the entries of a block, in order.
 #[inline]
 pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
-    let time = block.stamp().time;
-    let mut before = None::<Label>;
-    let mut author: &[u8] = &[];
+    let mut parser = Parser::new(block);
     block.entries().map(
         #[inline(always)]
-        move |entry| {
-            let mut rest = entry.payload;
-            let mut long_reference = "";
-            if let [LONG_REFERENCE, length, after_length @ ..] = rest
-                && let Some((text, after_text)) =
-                    after_length.split_at_checked(usize::from(*length))
-                && let Ok(text) = str::from_utf8(text)
-            {
-                long_reference = text;
-                rest = after_text;
-            }
-            let mut key_seed = None;
-            if let [SEEDED, after_mark @ ..] = rest
-                && let Some((seed, after_seed)) = after_mark.split_first_chunk()
-            {
-                key_seed = Some(seed);
-                rest = after_seed;
-            }
-            let mut is_compact = rest.first().is_some_and(|&it| compact::is_head(it));
-            let mark = match is_compact {
-                true => Some(FOLLOWING),
-                false => rest.split_off_first().copied(),
-            };
-            if mark != Some(FOLLOWING) {
-                author = &[];
-            }
-            let label = match mark {
-                Some(FOLLOWING) => before.and_then(Label::next),
-                Some(NAMED) => Label::take(&mut rest),
-                Some(tag @ (CERTIFIED | AUTHORED)) => {
-                    take_author(tag, &mut rest).and_then(|bytes| {
-                        author = bytes;
-                        Label::take(&mut rest)
-                    })
-                }
-                Some(tag) if label::is_short(tag) => {
-                    is_compact = true;
-                    Label::take_short(tag, &mut rest, entry.earlier)
-                }
-                _ => None,
-            };
-            before = label;
-            let operation = if label.is_some() || mark == Some(OWN) {
-                rest
-            } else {
-                &[]
-            };
-            Payload {
-                position: entry.position,
-                time,
-                label,
-                operation,
-                earlier: is_compact.then_some(entry.earlier),
-                author,
-                key_seed,
-                long_reference,
-                piece: entry.piece,
-                has_unknown_mark: mark > Some(AUTHORED),
-            }
-        },
+        move |entry| parser.parse(&entry),
     )
+}
+
+/// Parses one block's entries, and keeps what each inherits from the one before.
+pub(crate) struct Parser<'a> {
+    time: Timestamp,
+    before: Option<Label>,
+    author: &'a [u8],
+}
+
+impl<'a> Parser<'a> {
+    /// Starts before the block's first entry.
+    #[inline(always)]
+    pub fn new(block: &LogBlock) -> Self {
+        Self {
+            time: block.stamp().time,
+            before: None,
+            author: &[],
+        }
+    }
+
+    /// If `entry` is nothing but a compact transfer, returns that and what it refers to. Such an entry
+    /// is the next item of the request before it, and has the same author.
+    #[inline(always)]
+    pub fn bare_transfer(&self, entry: &RawEntry<'a>) -> Option<(&'a [u8], Surroundings<'a>)> {
+        let around = Surroundings {
+            time: self.time,
+            earlier: entry.earlier,
+        };
+        let is_bare = compact::is_head(*entry.payload.first()?) && entry.piece.end() == 0;
+        is_bare.then_some((entry.payload, around))
+    }
+
+    /// Passes over [bare transfers](Self::bare_transfer), of which the last has this label.
+    #[inline(always)]
+    pub fn skip_through(&mut self, label: Label) {
+        self.before = Some(label);
+    }
+
+    /// Parses the next entry.
+    #[inline(always)]
+    pub fn parse(&mut self, entry: &RawEntry<'a>) -> Payload<'a> {
+        let mut rest = entry.payload;
+        let mut long_reference = "";
+        if let [LONG_REFERENCE, length, after_length @ ..] = rest
+            && let Some((text, after_text)) = after_length.split_at_checked(usize::from(*length))
+            && let Ok(text) = str::from_utf8(text)
+        {
+            long_reference = text;
+            rest = after_text;
+        }
+        let mut key_seed = None;
+        if let [SEEDED, after_mark @ ..] = rest
+            && let Some((seed, after_seed)) = after_mark.split_first_chunk()
+        {
+            key_seed = Some(seed);
+            rest = after_seed;
+        }
+        let mut is_compact = rest.first().is_some_and(|&it| compact::is_head(it));
+        let mark = match is_compact {
+            true => Some(FOLLOWING),
+            false => rest.split_off_first().copied(),
+        };
+        if mark != Some(FOLLOWING) {
+            self.author = &[];
+        }
+        let label = match mark {
+            Some(FOLLOWING) => self.before.and_then(Label::next),
+            Some(NAMED) => Label::take(&mut rest),
+            Some(tag @ (CERTIFIED | AUTHORED)) => take_author(tag, &mut rest).and_then(|bytes| {
+                self.author = bytes;
+                Label::take(&mut rest)
+            }),
+            Some(tag) if label::is_short(tag) => {
+                is_compact = true;
+                Label::take_short(tag, &mut rest, entry.earlier)
+            }
+            _ => None,
+        };
+        self.before = label;
+        let operation = if label.is_some() || mark == Some(OWN) {
+            rest
+        } else {
+            &[]
+        };
+        Payload {
+            position: entry.position,
+            time: self.time,
+            label,
+            operation,
+            earlier: is_compact.then_some(entry.earlier),
+            author: self.author,
+            key_seed,
+            long_reference,
+            piece: entry.piece,
+            has_unknown_mark: mark > Some(AUTHORED),
+        }
+    }
 }

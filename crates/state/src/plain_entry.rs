@@ -3,8 +3,8 @@
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    AccountId, Caller, Operation, Outcome, Reason, Reference, RequestId, Transfer, TransferId,
-    TransferKind,
+    AccountId, Caller, Operation, Outcome, PreparedKind as Kind, PreparedTransfer, Reason,
+    Reference, RequestId, Transfer, TransferId, TransferKind,
 };
 
 use crate::Entry;
@@ -56,31 +56,17 @@ pub(crate) trait EntrySink {
     #[inline(always)]
     fn applied(&mut self, entry: EntryView) {
         match entry {
-            EntryView::Transfer(view) if is_plain(&view.kind) => {
-                let transfer = Transfer {
-                    id: view.transfer.id,
-                    kind: view.kind,
-                    debit: view.transfer.debit,
-                    credit: view.transfer.credit,
-                    amount: view.transfer.amount,
-                    linked: view.transfer.linked,
-                    reference: Reference::EMPTY,
-                    created_at: view.transfer.created_at(),
-                    named_by_date: view.transfer.named_by_date(),
-                    id_checked: view.transfer.id_checked(),
-                    terms: mendlog_ledger::Terms::NONE,
-                    loaded: false,
-                };
+            EntryView::Transfer(view) => {
                 self.plain(PlainEntry {
                     position: view.position,
                     time: view.time,
                     request: view.request.copied(),
                     outcome: view.outcome,
-                    transfer: &FlatTransfer::from(&transfer),
+                    transfer: &FlatTransfer::of_plain(view.transfer),
                     reference: view.reference,
                 });
             }
-            other => self.other(other.into_entry()),
+            EntryView::Other(entry, _) => self.other(entry),
         }
     }
 }
@@ -92,6 +78,16 @@ impl EntrySink for Vec<Entry> {
 
     fn other(&mut self, entry: Entry) {
         self.push(entry);
+    }
+}
+
+#[cfg(test)]
+impl EntryView<'_> {
+    /// Returns the entry as queries do.
+    pub fn into_entry(self) -> Entry {
+        let mut entries = Vec::new();
+        entries.applied(self);
+        entries.remove(0)
     }
 }
 
@@ -185,6 +181,37 @@ impl FlatTransfer {
     pub const ID_CHECKED: u8 = 4;
     pub const FIRM: u8 = 8;
     pub const FUNDING: u8 = 16;
+
+    /// Flattens a transfer that is no note or return.
+    #[inline(always)]
+    fn of_plain(transfer: &PreparedTransfer) -> Self {
+        let kind = transfer.kind();
+        let flag = |is_set: bool, flag: u8| u8::from(is_set) * flag;
+        Self {
+            id: transfer.id.0.to_be_bytes(),
+            hold: transfer.closed_hold().0.to_be_bytes(),
+            debit: transfer.debit,
+            credit: transfer.credit,
+            amount: transfer.amount,
+            created_at: transfer.created_at().map_or(0, |date| date.0),
+            timeout_seconds: transfer.timeout_seconds(),
+            reason: transfer.void_reason(),
+            kind: match kind {
+                Kind::Immediate | Kind::Funding => ApiKind::Immediate,
+                Kind::Hold | Kind::FirmHold => ApiKind::Hold,
+                Kind::Post => ApiKind::Post,
+                Kind::Void => ApiKind::Void,
+                Kind::Expire => ApiKind::Expire,
+                Kind::Return => ApiKind::Return,
+                Kind::Note => ApiKind::Note,
+            },
+            flags: flag(transfer.linked, Self::LINKED)
+                | flag(transfer.named_by_date(), Self::NAMED_BY_DATE)
+                | flag(transfer.id_checked(), Self::ID_CHECKED)
+                | flag(kind == Kind::FirmHold, Self::FIRM)
+                | flag(kind == Kind::Funding, Self::FUNDING),
+        }
+    }
 
     #[inline(always)]
     pub fn id(&self) -> TransferId {

@@ -136,7 +136,7 @@ impl<'a> Frame<'a> {
     }
 
     /// Parses the frame that starts at `offset` in `body`, if it fits.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn at(body: &'a [u8], offset: usize) -> Option<Self> {
         let rest = body.get(offset..)?;
         let &[length, low, high] = rest.first_chunk()?;
@@ -367,20 +367,36 @@ impl LogBlock {
     /// Iterates in order over the entries that end in the block.
     #[inline]
     pub fn entries(&self) -> impl Iterator<Item = RawEntry<'_>> {
-        let body = self.block.body();
-        let mut offset = 0;
-        (0..u64::from(self.count)).map_while(move |nth| {
-            let frame = Frame::at(body, offset)?;
-            let start = HEADER_SIZE + offset;
-            let earlier = &body[..offset];
-            offset += frame.bytes.len();
-            Some(RawEntry {
-                position: self.stamp.first + nth,
-                payload: frame.payload,
-                earlier,
-                piece: frame.piece,
-                span: start..HEADER_SIZE + offset,
-            })
+        Entries {
+            body: self.block.body(),
+            offset: 0,
+            positions: self.stamp.first.0..self.stamp.first.0 + u64::from(self.count),
+        }
+    }
+}
+
+/// The entries of a block from one on. A type of its own can be inlined into every loop.
+struct Entries<'a> {
+    body: &'a [u8],
+    offset: usize,
+    positions: Range<u64>,
+}
+
+impl<'a> Iterator for Entries<'a> {
+    type Item = RawEntry<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<RawEntry<'a>> {
+        let position = Position(self.positions.next()?);
+        let start = self.offset;
+        let frame = Frame::at(self.body, start)?;
+        self.offset += frame.bytes.len();
+        Some(RawEntry {
+            position,
+            payload: frame.payload,
+            earlier: &self.body[..start],
+            piece: frame.piece,
+            span: HEADER_SIZE + start..HEADER_SIZE + self.offset,
         })
     }
 }

@@ -104,7 +104,7 @@ impl Index {
     }
 
     /// Finds the first slot with each tag, or else `Slot::MAX`. The cache misses of all the searches overlap.
-    #[inline]
+    #[inline(always)]
     pub fn find_each<const N: usize>(&self, tags: &[Tag], slots: &mut [Slot; N]) {
         let mut buckets = [self.home_bucket(0); N];
         let buckets = self.fetch_buckets(tags, &mut buckets);

@@ -162,7 +162,7 @@ impl Ledger {
         assert_eq!(operations.len(), taken.len());
         let mut prepared = PreparedBatch::with_capacity(operations.len());
         operations.iter().for_each(|it| prepared.push(it));
-        self.accounts.index.find_slots(&mut prepared);
+        self.accounts.index.find_slots(&mut prepared, 0);
         let batch = &mut Lookahead::new(&prepared);
         let first = EntryContext {
             caller,

@@ -1,7 +1,7 @@
 //! Packs a whole batch for a link between sites. Only the payloads are sent, [packed](Packer), and the
 //! receiver lays out the frames and blocks again. It keeps the batch only if that gives the same hash.
 
-use mendlog_base::{Hash, Head, Position, Timestamp, View};
+use mendlog_base::{Hash, Head, Position, Timestamp, View, x86_v3};
 use mendlog_ledger::compact::{self, Packer, Unpacker};
 use mendlog_store::{BODY_SIZE, Batch, BatchWriter, LedgerId, MAX_BATCH_BLOCKS};
 
@@ -36,10 +36,11 @@ pub fn pack(packer: &mut Packer, batch: &Batch, out: &mut Vec<u8>) {
     borsh::to_writer(&mut *out, &heading).expect("a Vec takes any write");
     for block in prefetched(batch.blocks()) {
         let entries = block.entries();
-        packer.pack(
-            entries.map(|it| (it.payload, compact_size(it.payload, it.earlier))),
-            out,
+        let payloads = entries.map(
+            #[inline(always)]
+            |it| (it.payload, compact_size(it.payload, it.earlier)),
         );
+        x86_v3!(packer.pack(payloads, out));
     }
     out.extend_from_slice(&batch.head().hash.0);
 }
@@ -66,6 +67,19 @@ pub fn unpack(unpacker: &mut Unpacker, bytes: &mut &[u8]) -> Option<Batch> {
         return None;
     }
     let mut writer = BatchWriter::new(LedgerId(ledger), parent, view, Timestamp(0), count);
+    x86_v3!(unpack_entries(unpacker, bytes, count, &mut writer))?;
+    let batch = writer.finish();
+    let hash = Hash(bytes.split_off(..Hash::SIZE)?.try_into().ok()?);
+    (batch.head().hash == hash).then_some(batch)
+}
+
+#[inline(always)]
+fn unpack_entries(
+    unpacker: &mut Unpacker,
+    bytes: &mut &[u8],
+    count: usize,
+    writer: &mut BatchWriter,
+) -> Option<()> {
     for _ in 0..count {
         let [prefix, fields, rest] = unpacker.unpack(bytes)?;
         if !(1..=MAX_PAYLOAD).contains(&(prefix.len() + fields.len() + rest.len())) {
@@ -79,7 +93,5 @@ pub fn unpack(unpacker: &mut Unpacker, bytes: &mut &[u8]) -> Option<Batch> {
             return None;
         }
     }
-    let batch = writer.finish();
-    let hash = Hash(bytes.split_off(..Hash::SIZE)?.try_into().ok()?);
-    (batch.head().hash == hash).then_some(batch)
+    Some(())
 }

@@ -1,6 +1,6 @@
 //! Lays out requests and expiries as the entries of a new batch.
 
-use mendlog_base::{Head, Level, Timestamp, View};
+use mendlog_base::{Head, Level, Timestamp, View, x86_v3};
 use mendlog_ledger::compact::{Compactor, Surroundings};
 use mendlog_ledger::{
     Annex, Author, Caller, Control, KeySeed, Operation, Request, RequestId, Transfer,
@@ -106,7 +106,7 @@ pub fn seal_with(
         if let Some(soon) = requests.get(nth + 2) {
             soon.prefetch_items();
         }
-        sealer.push_request(request);
+        x86_v3!(sealer.push_request(request));
     }
     let mut bytes = Vec::new();
     for &expiry in expiries {
@@ -150,6 +150,7 @@ struct Sealer<'a> {
 }
 
 impl Sealer<'_> {
+    #[inline(always)]
     fn push_request(&mut self, request: &Request) {
         let labels_all = labels_every_entry(request);
         for ((item, annex), index) in request.annexed_items().zip(0..) {
@@ -174,7 +175,7 @@ impl Sealer<'_> {
     }
 
     /// Adds an item with no label, and returns true, unless it would be the first in its block.
-    #[inline]
+    #[inline(always)]
     fn push_following(&mut self, item: &[u8], annex: Annex) -> bool {
         start_prefix(&mut self.prefix, annex);
         let around = Surroundings {

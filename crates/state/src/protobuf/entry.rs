@@ -18,20 +18,6 @@ struct Extras<'a> {
 }
 
 impl Message<'_> {
-    /// Appends what [`body`](Self::body) would for the same entry.
-    #[inline(always)]
-    pub fn plain_body(&mut self, entry: &PlainEntry, outcome: Outcome, form: TransferForm) {
-        self.small(5, outcome as u8);
-        let extras = Extras {
-            reference: entry.reference,
-            ..Extras::default()
-        };
-        let start = self.begin_nested(7);
-        self.transfer(entry.transfer, extras, form);
-        self.end_nested(start);
-        self.sender(entry.sender());
-    }
-
     /// Appends the fields of `entry` from its outcome on, with this outcome and attachment.
     pub fn body(
         &mut self,
@@ -81,13 +67,6 @@ impl Message<'_> {
         }
     }
 
-    #[inline(always)]
-    fn sender(&mut self, sender: Option<Caller>) {
-        if let Some(Caller::Bank(bank)) = sender {
-            self.number(8, bank.0);
-        }
-    }
-
     #[inline(never)]
     fn author(&mut self, author: &Author) {
         self.text(15, author.certificate.to_string().as_bytes());
@@ -106,6 +85,29 @@ impl Message<'_> {
         self.text(3, &account.currency.0);
         self.number(4, account.overdraft_limit);
     }
+}
+
+impl<const SHORT: bool> Message<'_, SHORT> {
+    /// Appends what [`Message::body`] would for the same entry.
+    #[inline(always)]
+    pub fn plain_body(&mut self, entry: &PlainEntry, outcome: Outcome, form: TransferForm) {
+        self.small(5, outcome as u8);
+        let extras = Extras {
+            reference: entry.reference,
+            ..Extras::default()
+        };
+        let start = self.begin_nested(7);
+        self.transfer(entry.transfer, extras, form);
+        self.end_nested(start);
+        self.sender(entry.sender());
+    }
+
+    #[inline(always)]
+    fn sender(&mut self, sender: Option<Caller>) {
+        if let Some(Caller::Bank(bank)) = sender {
+            self.medium(8, bank.0);
+        }
+    }
 
     #[inline(always)]
     fn transfer(&mut self, transfer: &FlatTransfer, extras: Extras, form: TransferForm) {
@@ -113,7 +115,7 @@ impl Message<'_> {
         self.small(2, transfer.kind as u8);
         self.number(3, transfer.debit.0);
         self.number(4, transfer.credit.0);
-        self.number(5, transfer.amount);
+        self.medium(5, transfer.amount);
         self.id(form.ids, [6, 171], transfer.hold().0);
         self.small(7, transfer.timeout_seconds);
         self.number(8, transfer.has(FlatTransfer::LINKED));

@@ -48,7 +48,10 @@ impl TransferForm {
 
 /// Writes the fields of a protobuf message at the start of a buffer. It panics if the buffer is too
 /// short, and may overwrite a few bytes beyond the message.
-pub(crate) struct Message<'a> {
+///
+/// A `SHORT` message has under 256 bytes, in a buffer with ample room beyond those. The compiler can
+/// then see that each field fits, and leaves the checks out.
+pub(crate) struct Message<'a, const SHORT: bool = false> {
     buffer: &'a mut [u8],
     length: usize,
 }
@@ -59,23 +62,46 @@ impl<'a> Message<'a> {
     pub fn new(buffer: &'a mut [u8]) -> Self {
         Self { buffer, length: 0 }
     }
+}
 
+impl<'a> Message<'a, true> {
+    /// Begins an empty short message. An entry whose body is [plain](Self::plain_body) makes one.
+    #[inline(always)]
+    pub fn short(buffer: &'a mut [u8]) -> Self {
+        let buffer = &mut buffer[..PLAIN_ENTRY_ROOM];
+        Self { buffer, length: 0 }
+    }
+}
+
+impl<const SHORT: bool> Message<'_, SHORT> {
     /// How many bytes have been written.
     #[inline(always)]
     pub fn length(&self) -> usize {
+        assert!(!SHORT || self.length <= u8::MAX.into());
         self.length
     }
 
     #[inline(always)]
+    fn unwritten(&mut self) -> &mut [u8] {
+        let mask = if SHORT { u8::MAX.into() } else { usize::MAX };
+        &mut self.buffer[self.length & mask..]
+    }
+
+    #[inline(always)]
     fn put(&mut self, bytes: &[u8]) {
-        self.buffer[self.length..][..bytes.len()].copy_from_slice(bytes);
+        self.unwritten()[..bytes.len()].copy_from_slice(bytes);
         self.length += bytes.len();
     }
 
     #[inline(always)]
+    fn room<const N: usize>(&mut self) -> &mut [u8; N] {
+        let room = self.unwritten().first_chunk_mut();
+        room.expect("the buffer has room")
+    }
+
+    #[inline(always)]
     fn varint(&mut self, number: u64) {
-        let room = self.buffer[self.length..].first_chunk_mut();
-        self.length += varint::write(room.expect("the buffer has room"), number);
+        self.length += varint::write(self.room(), number);
     }
 
     #[inline(always)]
@@ -115,7 +141,16 @@ impl<'a> Message<'a> {
                 self.tag(field, VARINT);
                 self.put(&[number as u8]);
             }
-            number => self.number(field, number),
+            number => self.medium(field, number),
+        }
+    }
+
+    /// Like [`Self::number`], and quicker if the field's numbers are nearly always below 2^28.
+    #[inline(always)]
+    pub fn medium(&mut self, field: u64, number: impl Into<u64>) {
+        if let number @ 1.. = number.into() {
+            self.tag(field, VARINT);
+            self.length += varint::write_small(self.room(), number);
         }
     }
 
@@ -166,14 +201,17 @@ impl<'a> Message<'a> {
         if id == 0 {
             return;
         }
-        self.text(field, &[b'-'; 36]);
-        let text = &mut self.buffer[self.length - 36..][..36];
+        self.tag(field, LENGTH_DELIMITED);
+        self.put(&[36]);
+        let text = self.room::<36>();
+        text[8..24].fill(b'-');
         let digits = hex_digits(id.to_be_bytes());
         text[..8].copy_from_slice(&digits[..8]);
         text[9..13].copy_from_slice(&digits[8..12]);
         text[14..18].copy_from_slice(&digits[12..16]);
         text[19..23].copy_from_slice(&digits[16..20]);
         text[24..].copy_from_slice(&digits[20..]);
+        self.length += 36;
     }
 
     /// Appends a nested message, whose fields `write` appends.

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use mendlog_base::{Head, Level};
+use mendlog_base::{Head, Level, x86_v3};
 use mendlog_ledger::MacKey;
 use mendlog_receipt::{CompactRange, Frontier, Subtree, TreeHash};
 
@@ -48,10 +48,10 @@ impl Step {
     /// Gives `leaves` each entry that this step adds to the tree.
     fn push_entries(&self, leaves: &mut LeafHasher) {
         if let Self::Batch(applied, _) = self {
-            applied.visit(
+            x86_v3!(applied.visit(
                 #[inline(always)]
                 |view| leaves.applied(view),
-            );
+            ));
         }
     }
 }

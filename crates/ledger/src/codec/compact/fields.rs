@@ -7,7 +7,7 @@ use mendlog_base::varint;
 
 use super::{ACCOUNT_SIZE, ID_TAIL};
 
-/// A cursor over some bytes. Past their end it reads zeros, and [`rest`](Self::rest) then fails.
+/// A cursor over some bytes. Past their end it reads nonsense, and [`rest`](Self::rest) then fails.
 pub(super) struct Fields<'a> {
     bytes: &'a [u8],
     at: usize,
@@ -23,9 +23,10 @@ impl<'a> Fields<'a> {
     /// The next eight bytes, as a little-endian number.
     #[inline(always)]
     pub fn peek(&self) -> u64 {
-        let start = self.at.min(self.bytes.len() - 8);
+        let last = self.bytes.len() - 8;
+        let start = select_unpredictable(self.at < last, self.at, last);
         let word = self.bytes[start..].first_chunk().expect("a word is left");
-        u64::from_le_bytes(*word).unbounded_shr(8 * (self.at - start) as u32)
+        u64::from_le_bytes(*word).wrapping_shr(8 * (self.at - start) as u32)
     }
 
     #[inline(always)]
@@ -52,7 +53,7 @@ impl<'a> Fields<'a> {
     /// Takes a varint of at most eight bytes.
     #[inline(always)]
     pub fn number(&mut self) -> Option<u64> {
-        let (number, size) = varint::in_word(self.peek())?;
+        let (number, size) = varint::small_in_word(self.peek())?;
         self.skip(size);
         Some(number)
     }
@@ -104,7 +105,7 @@ impl Output {
     #[inline(always)]
     pub fn put_number(&mut self, number: u64) {
         let room = self.bytes[usize::from(self.length)..].first_chunk_mut();
-        self.length += varint::write(room.expect("there is room"), number) as u8;
+        self.length += varint::write_small(room.expect("there is room"), number) as u8;
     }
 
     /// Appends the last [`ID_TAIL`] bytes of an ID.

@@ -305,6 +305,7 @@ impl Default for Packer {
 impl Packer {
     /// Appends the packed forms of payloads. Each comes with how many of its last bytes are a compact
     /// transfer, or 0.
+    #[inline(always)]
     pub fn pack<'a>(
         &mut self,
         mut payloads: impl Iterator<Item = (&'a [u8], usize)>,
@@ -469,7 +470,7 @@ pub struct Unpacker {
 impl Unpacker {
     /// Takes one packed payload from the front of `bytes`, of which at least eight must be left, and
     /// returns it in three pieces.
-    #[inline]
+    #[inline(always)]
     pub fn unpack<'a, 'b: 'a>(&'a mut self, bytes: &mut &'b [u8]) -> Option<[&'a [u8]; 3]> {
         let fields = &mut Fields::new(bytes)?;
         let [mut code] = fields.array()?;

@@ -42,7 +42,7 @@ impl Compactor {
     }
 
     /// Returns the compact form of the well-formed operation `long`, if it has one that is no longer.
-    #[inline]
+    #[inline(always)]
     pub fn shorten(&mut self, long: &[u8], around: Surroundings) -> Option<&[u8]> {
         let fields = &mut Fields::new(long)?;
         let [flags] = fields.array()?;
@@ -57,7 +57,7 @@ impl Compactor {
         let debit = u64::from_le_bytes(fields.array()?);
         let credit = u64::from_le_bytes(fields.array()?);
         let amount = fields.peek();
-        let (_, amount_size) = varint::in_word(amount)?;
+        let (_, amount_size) = varint::small_in_word(amount)?;
         fields.skip(amount_size);
         let date = match flags & NAMED_BY_DATE {
             0 => None,

@@ -1,5 +1,6 @@
 //! The encoding of each kind of record in a snapshot, with its encoder and decoder side by side.
 
+use std::hint::select_unpredictable;
 use std::time::Duration;
 
 use mendlog_base::hash_table::Slot;
@@ -62,26 +63,44 @@ impl Counts {
 /// not get longer as the log grows.
 #[inline]
 pub(super) fn put_balances(out: &mut Vec<u8>, balances: &Balances, previous: &mut PackedLink) {
+    let start = out.len();
+    out.extend_from_slice(&[0; BALANCES_ROOM]);
+    let room = out.last_chunk_mut().expect("it was just added");
+    let length = write_balances(room, balances, previous);
+    out.truncate(start + length);
+}
+
+/// The most bytes that [`write_balances`] touches.
+pub(super) const BALANCES_ROOM: usize = 4 * varint::MAX_SIZE;
+
+/// Like [`put_balances`], but writes at the start of `out`, and returns the length. Which numbers
+/// are left out varies at random, so that takes no branch.
+#[inline(always)]
+pub(super) fn write_balances(
+    out: &mut [u8; BALANCES_ROOM],
+    balances: &Balances,
+    previous: &mut PackedLink,
+) -> usize {
     let &Balances {
         balance,
         held,
         count,
         newest,
     } = balances;
-    varint::put_branchless(
-        out,
-        (count << 2) | (u64::from(held != 0) * HAS_HELD) | (u64::from(balance != 0) * HAS_BALANCE),
-    );
-    if balance != 0 {
-        varint::put_signed(out, balance);
+    let flags = (u64::from(held != 0) * HAS_HELD) | (u64::from(balance != 0) * HAS_BALANCE);
+    let step = newest.0.wrapping_sub(previous.0).cast_signed();
+    *previous = select_unpredictable(count != 0, newest, *previous);
+    let mut length = 0;
+    for (number, is_written) in [
+        (count << 2 | flags, true),
+        (varint::zigzag(balance), balance != 0),
+        (held, held != 0),
+        (varint::zigzag(step), count != 0),
+    ] {
+        let room = out[length..].first_chunk_mut().expect("there is room");
+        length += varint::write(room, number) * usize::from(is_written);
     }
-    if held != 0 {
-        varint::put_branchless(out, held);
-    }
-    if count != 0 {
-        varint::put_signed(out, newest.0.wrapping_sub(previous.0).cast_signed());
-        *previous = newest;
-    }
+    length
 }
 
 /// Decodes what [`put_balances`] wrote.

@@ -14,12 +14,13 @@ mod shard;
 use std::sync::{Arc, Weak};
 
 use mendlog_base::memory::Line;
+use mendlog_base::x86_v3;
 use mendlog_store::{Geometry, TableName};
 use parking_lot::Mutex;
 
 pub(super) use self::grid::Grid;
 pub(super) use self::part::{Part, PartsBuilder};
-use self::shard::Shard;
+use self::shard::{BucketLines, Shard};
 use super::Key;
 
 /// How many keys go through each stage of a probe together, so that their cache misses overlap.
@@ -153,35 +154,50 @@ impl Directory {
     /// Only the bits of the high word that are in `mask` count.
     pub fn probe_all(&self, keys: &[Key], mask: u64, mut perhaps: impl FnMut(usize, MemberId)) {
         let current = self.current();
-        if current.memory == 0 {
-            return;
+        if current.memory > 0 {
+            x86_v3!(current.probe_all(self.grid, keys, mask, &mut perhaps));
         }
-        let mut probes = Vec::with_capacity(keys.len().min(PROBES_IN_FLIGHT));
-        let mut lines = [[Line::of(keys.as_ptr()); 2]; PROBES_IN_FLIGHT];
+    }
+}
+
+impl Shards {
+    #[inline(always)]
+    fn probe_all(
+        &self,
+        grid: Grid,
+        keys: &[Key],
+        mask: u64,
+        perhaps: &mut impl FnMut(usize, MemberId),
+    ) {
+        let print_of = |key: &Key| grid.fingerprint(key.high & mask);
+        let shard_of = |key: &Key| self.shards[print_of(key).shard].as_deref();
+        let mut lines = [Line::of(keys.as_ptr()); 2 * PROBES_IN_FLIGHT];
+        let mut buckets = [BucketLines::NONE; PROBES_IN_FLIGHT];
         for (chunk, keys) in keys.chunks(PROBES_IN_FLIGHT).enumerate() {
-            probes.clear();
-            for (key, nth) in keys.iter().zip(chunk * PROBES_IN_FLIGHT..) {
-                let print = self.grid.fingerprint(key.high & mask);
-                if let Some(shard) = current.shards[print.shard].as_deref() {
-                    lines.as_flattened_mut()[probes.len()] = shard.line_of_start(print.bucket);
-                    probes.push((nth, shard, print, 0..0));
+            for (key, line) in keys.iter().zip(&mut lines) {
+                if let Some(shard) = shard_of(key) {
+                    *line = shard.line_of_start(print_of(key).bucket);
                 }
             }
-            Line::fetch_all(&lines.as_flattened()[..probes.len()]);
-            let lines = lines.as_flattened_mut();
+            Line::fetch_all(&lines[..keys.len()]);
             let mut count = 0;
-            for (_, shard, print, range) in &mut probes {
-                *range = shard.bucket(print.bucket);
-                let [first, last] = shard.outer_lines(range);
+            for (key, bucket) in keys.iter().zip(&mut buckets) {
+                *bucket = match shard_of(key) {
+                    Some(shard) => shard.lines_of(print_of(key).bucket),
+                    None => BucketLines::NONE,
+                };
+                let [first, last] = bucket.outer_lines();
                 lines[count] = first;
                 lines[count + 1] = last;
                 count += 1 + usize::from(first != last);
             }
             Line::fetch_all(&lines[..count]);
-            for (nth, shard, print, range) in &probes {
-                if shard.may_have(range, print.remainder) {
-                    let perhaps = |member| perhaps(*nth, member);
-                    shard.members_with(print.bucket, range.clone(), print.remainder, perhaps);
+            for (nth, (key, bucket)) in keys.iter().zip(&buckets).enumerate() {
+                if bucket.may_have(print_of(key).remainder)
+                    && let Some(shard) = shard_of(key)
+                {
+                    let perhaps = |member| perhaps(chunk * PROBES_IN_FLIGHT + nth, member);
+                    shard.members_with(print_of(key), perhaps);
                 }
             }
         }

@@ -5,6 +5,7 @@ use std::sync::Weak;
 
 use mendlog_base::memory::{HUGE_PAGE, HugeArray, Line};
 
+use super::grid::Fingerprint;
 use super::part::{Buckets, Part};
 use super::{Grid, MemberId};
 use crate::index::near_linear::NearLinear;
@@ -41,6 +42,37 @@ struct Member {
 impl Member {
     fn is_dropped(&self) -> bool {
         self.run.strong_count() == 0
+    }
+}
+
+/// The cache lines that hold one bucket's remainders. There is at least one, and seldom more than two.
+#[derive(Clone, Copy)]
+pub(super) struct BucketLines<'a>(&'a [[u16; LINE]]);
+
+impl BucketLines<'_> {
+    /// Stands for a bucket of a shard that has no members.
+    pub const NONE: Self = Self(&[[0; LINE]]);
+
+    /// The first and the last line. It prefetches those between them.
+    #[inline(always)]
+    pub fn outer_lines(self) -> [Line; 2] {
+        let line = |nth: usize| Line::of(self.0.as_ptr().wrapping_add(nth));
+        for nth in 2..self.0.len() {
+            line(nth - 1).fetch();
+        }
+        [line(0), line(self.0.len() - 1)]
+    }
+
+    /// Whether `remainder` may be in the bucket. It compares whole lines, and so a few cells that are
+    /// beside the bucket, to save branches.
+    #[inline(always)]
+    pub fn may_have(self, remainder: u16) -> bool {
+        let has = |line: &[u16; LINE]| line.iter().fold(false, |any, &it| any | (it == remainder));
+        let mut found = has(&self.0[0]) | has(&self.0[self.0.len() - 1]);
+        for nth in 2..self.0.len() {
+            found |= has(&self.0[nth - 1]);
+        }
+        found
     }
 }
 
@@ -88,7 +120,7 @@ impl Shard {
         }
     }
 
-    /// The memory that [`Self::bucket`] reads.
+    /// The memory that [`Self::lines_of`] reads.
     #[inline(always)]
     pub fn line_of_start(&self, bucket: usize) -> Line {
         Line::of(self.cells.as_ptr().wrapping_add(bucket))
@@ -101,62 +133,26 @@ impl Shard {
 
     /// Where a bucket's remainders are.
     #[inline(always)]
-    pub fn bucket(&self, bucket: usize) -> Range<usize> {
+    fn bucket(&self, bucket: usize) -> Range<usize> {
         self.start(bucket) as usize..self.start(bucket + 1) as usize
     }
 
-    /// The first and the last of the cache lines that hold the remainders in `range`, by their numbers
-    /// among the cells. Most buckets are within one line.
+    /// The cache lines that hold a bucket's remainders.
     #[inline(always)]
-    fn ends_of(&self, range: &Range<usize>) -> [usize; 2] {
-        let last = range.end.saturating_sub(1).max(range.start);
-        [range.start, last].map(|it| (self.grid.buckets() + 1 + it) / LINE)
+    pub fn lines_of(&self, bucket: usize) -> BucketLines<'_> {
+        let Range { start, end } = self.bucket(bucket);
+        let line_of = |nth: usize| (self.grid.buckets() + 1 + nth) / LINE;
+        let last = line_of(end.max(start + 1) - 1);
+        BucketLines(&self.cells.as_chunks().0[line_of(start)..last + 1])
     }
 
-    #[inline(always)]
-    fn line(&self, number: usize) -> Line {
-        Line::of(self.cells.as_ptr().wrapping_add(number * LINE))
-    }
-
-    /// The first and the last line of the remainders in `range`. It prefetches those between them,
-    /// which only a bucket with many members has.
-    #[inline(always)]
-    pub fn outer_lines(&self, range: &Range<usize>) -> [Line; 2] {
-        let [first, last] = self.ends_of(range);
-        (first + 1..last).for_each(|it| self.line(it).fetch());
-        [self.line(first), self.line(last)]
-    }
-
-    /// Whether `remainder` may be in `range`. It compares whole lines, and so a few cells that are
-    /// beside the range, to save branches.
-    #[inline(always)]
-    pub fn may_have(&self, range: &Range<usize>, remainder: u16) -> bool {
-        let [first, last] = self.ends_of(range);
-        let lines = self.cells.as_chunks::<LINE>().0;
-        let mut matches = [0_u16; LINE / 4];
-        let mut compare = |line: &[u16; LINE]| {
-            for lanes in line.as_chunks::<{ LINE / 4 }>().0 {
-                for (matches, &lane) in matches.iter_mut().zip(lanes) {
-                    *matches |= u16::from(lane == remainder).wrapping_neg();
-                }
-            }
-        };
-        compare(&lines[first]);
-        compare(&lines[last]);
-        (first + 1..last).for_each(|it| compare(&lines[it]));
-        matches != [0; LINE / 4]
-    }
-
-    /// Calls `found` with each member that has `remainder` in `bucket`, which is at `range`.
+    /// Calls `found` with each member that has this fingerprint.
     #[cold]
-    pub fn members_with(
-        &self,
-        bucket: usize,
-        range: Range<usize>,
-        remainder: u16,
-        mut found: impl FnMut(MemberId),
-    ) {
-        let mut rest = &self.remainders()[range];
+    pub fn members_with(&self, print: Fingerprint, mut found: impl FnMut(MemberId)) {
+        let Fingerprint {
+            bucket, remainder, ..
+        } = print;
+        let mut rest = &self.remainders()[self.bucket(bucket)];
         // Recent IDs are the likeliest to be repeated, so start with the newest member.
         let mut members = self.members.iter().rev();
         while let Some(index) = rest.iter().rposition(|&it| it == remainder) {

@@ -2,131 +2,160 @@
 
 use mendlog_base::hash_table::Slot;
 use mendlog_base::memory::prefetch;
-use mendlog_base::varint;
+use mendlog_base::{varint, x86_v3};
 
-use super::super::records::{put_balances, take_balances};
+use super::super::records::{BALANCES_ROOM, take_balances, write_balances};
 use crate::accounts::Balances;
 use crate::codec::take_u32;
 use crate::{BadSnapshot, PackedLink};
 
-/// How many balances are prefetched at once, as a merged patch is written.
-const FETCHED_TOGETHER: usize = 32;
+/// How many accounts ahead their balances are prefetched, as a merged patch is written.
+const PREFETCH_AHEAD: usize = 16;
+/// The most bytes that one account takes in a patch.
+const ACCOUNT_ROOM: usize = varint::MAX_SIZE + BALANCES_ROOM;
+/// How many bytes of room a patch is given at a time.
+const GROWTH: usize = 512;
 
 /// Appends a patch of `count` accounts, which must come in order of place.
-#[inline]
+#[inline(always)]
 pub(super) fn put_patch(
     out: &mut Vec<u8>,
     count: usize,
     accounts: impl Iterator<Item = (Slot, Balances)>,
 ) {
     varint::put(out, count as u64);
+    let mut length = out.len();
     let mut next = 0;
     let mut newest = PackedLink::default();
     for (place, balances) in accounts {
-        varint::put_branchless(out, (place - next).into());
-        put_balances(out, &balances, &mut newest);
+        if out.len() < length + ACCOUNT_ROOM {
+            out.resize(length + GROWTH, 0);
+        }
+        let room = &mut out[length..][..ACCOUNT_ROOM];
+        let gap = (place - next).into();
+        let size = varint::write(room.first_chunk_mut().expect("there is room"), gap);
+        let room = room[size..].first_chunk_mut().expect("there is room");
+        length += size + write_balances(room, &balances, &mut newest);
         next = place + 1;
     }
+    out.truncate(length);
 }
 
 /// Shows each account in some patches to `visit`. The part has `size` accounts.
-#[inline]
+#[inline(always)]
 pub(super) fn read_patches(
     mut patches: &[u8],
     size: Slot,
     mut visit: impl FnMut(Slot, Balances),
 ) -> Result<(), BadSnapshot> {
-    let bytes = &mut patches;
-    let mut read_one = |bytes: &mut &[u8]| {
-        let mut next: Slot = 0;
-        let mut newest = PackedLink::default();
-        for _ in 0..take_u32(bytes)? {
-            let place = next
-                .checked_add(varint::take_branchless(bytes)?.try_into().ok()?)
-                .filter(|&it| it < size)?;
-            visit(place, take_balances(bytes, &mut newest)?);
-            next = place + 1;
-        }
-        Some(())
-    };
-    while !bytes.is_empty() {
-        read_one(bytes).ok_or(BadSnapshot::UNREADABLE)?;
+    while !patches.is_empty() {
+        read_patch(&mut patches, size, &mut visit).ok_or(BadSnapshot::UNREADABLE)?;
     }
     Ok(())
 }
 
-/// Keeps the last of the balances that each account of one part is given. It keeps its memory from one
-/// part to the next.
+#[inline(always)]
+fn read_patch(bytes: &mut &[u8], size: Slot, visit: &mut impl FnMut(Slot, Balances)) -> Option<()> {
+    let mut next: Slot = 0;
+    let mut newest = PackedLink::default();
+    for _ in 0..take_u32(bytes)? {
+        let place = next
+            .checked_add(varint::take_branchless(bytes)?.try_into().ok()?)
+            .filter(|&it| it < size)?;
+        visit(place, take_balances(bytes, &mut newest)?);
+        next = place + 1;
+    }
+    Some(())
+}
+
+/// Merges the patches of parts. It keeps its memory from one part to the next.
 #[derive(Default)]
 pub struct BalanceMerger {
     /// Every balance, as it came. An array by place would be too large for the processor's cache.
     given: Vec<Balances>,
-    /// For each place that has been named, the index of its last balances in `given`.
-    latest: Vec<u32>,
-    /// A bit for each such place.
-    named: Vec<u64>,
+    latest: LatestBalances,
 }
 
 impl BalanceMerger {
     /// Merges the patches of a part of up to `size` accounts into one.
     pub fn merge(&mut self, patches: &[u8], size: u32) -> Result<Vec<u8>, BadSnapshot> {
-        self.clear();
-        read_patches(
+        let Self { given, latest } = self;
+        given.clear();
+        latest.clear();
+        x86_v3!(read_patches(
             patches,
             size,
             #[inline(always)]
-            |place, balances| self.add(place, balances),
-        )?;
-        Ok(self.patch(patches.len()))
+            |place, balances| {
+                latest.set(place, given.len() as u32);
+                given.push(balances);
+            },
+        ))?;
+        Ok(latest.patch(patches.len(), |index| &given[index as usize]))
     }
+}
 
+/// Where the last balances of each account of one part are, in a list that its owner keeps.
+#[derive(Default)]
+pub(super) struct LatestBalances {
+    /// For each place that has been named, an index in that list.
+    indexes: Vec<u32>,
+    /// A bit for each such place.
+    named: Vec<u64>,
+    /// Room for those places in order, each with its index.
+    sorted: Vec<(Slot, u32)>,
+}
+
+impl LatestBalances {
     /// Begins another part.
-    pub(super) fn clear(&mut self) {
-        self.given.clear();
+    pub fn clear(&mut self) {
         self.named.fill(0);
     }
 
-    /// Gives the account at `place` new balances.
+    /// Notes that the account at `place` has newer balances at `index`.
     #[inline(always)]
-    pub(super) fn add(&mut self, place: Slot, balances: Balances) {
+    pub fn set(&mut self, place: Slot, index: u32) {
         let place = place as usize;
-        if place >= self.latest.len() {
+        if place >= self.indexes.len() {
             self.grow((place + 1).next_power_of_two());
         }
-        self.latest[place] = self.given.len() as u32;
+        self.indexes[place] = index;
         self.named[place / 64] |= 1 << (place % 64);
-        self.given.push(balances);
     }
 
     #[cold]
     fn grow(&mut self, places: usize) {
-        self.latest.resize(places, 0);
+        self.indexes.resize(places, 0);
         self.named.resize(places.div_ceil(64), 0);
     }
 
     /// Encodes the part's last balances as one patch, in room for about `bytes`.
-    pub(super) fn patch(&self, bytes: usize) -> Vec<u8> {
-        let mut places = Vec::with_capacity(self.given.len());
+    pub fn patch<'a>(&mut self, bytes: usize, at: impl Fn(u32) -> &'a Balances) -> Vec<u8> {
+        let mut patch = Vec::with_capacity(bytes + GROWTH);
+        x86_v3!({
+            let sorted = self.sort();
+            let mut later = sorted.iter().skip(PREFETCH_AHEAD);
+            let accounts = sorted.iter().map(|&(place, index)| {
+                if let Some(&(_, later)) = later.next() {
+                    prefetch(at(later));
+                }
+                (place, *at(index))
+            });
+            put_patch(&mut patch, sorted.len(), accounts);
+        });
+        patch
+    }
+
+    #[inline(always)]
+    fn sort(&mut self) -> &[(Slot, u32)] {
+        self.sorted.clear();
         for (mut word, nth) in self.named.iter().copied().zip(0..) {
             while word != 0 {
-                places.push(nth * 64 + word.trailing_zeros());
+                let place = nth * 64 + word.trailing_zeros();
+                self.sorted.push((place, self.indexes[place as usize]));
                 word &= word - 1;
             }
         }
-        let latest = |place: Slot| &self.given[self.latest[place as usize] as usize];
-        let last = |(nth, &place): (usize, &Slot)| {
-            if nth % FETCHED_TOGETHER == 0 {
-                let later = places.iter().skip(nth + FETCHED_TOGETHER);
-                (later.take(FETCHED_TOGETHER)).for_each(|&it| prefetch(latest(it)));
-            }
-            (place, *latest(place))
-        };
-        let mut patch = Vec::with_capacity(bytes);
-        put_patch(
-            &mut patch,
-            places.len(),
-            places.iter().enumerate().map(last),
-        );
-        patch
+        &self.sorted
     }
 }

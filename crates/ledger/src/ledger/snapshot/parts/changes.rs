@@ -13,7 +13,7 @@ use mendlog_base::memory::prefetch_beyond;
 use mendlog_base::{Position, radix};
 
 use super::super::stored_hold::StoredHold;
-use super::balances::BalanceMerger;
+use super::balances::LatestBalances;
 use super::holds::{HoldPart, cancel, distribute};
 use crate::Ledger;
 use crate::accounts::{Balances, Record};
@@ -258,28 +258,36 @@ impl Changes {
     /// Sorts each chunk of the journal by part, within the processor's cache, and then merges each
     /// part's pieces in order. So memory is only read in sequence.
     fn pack_balances(&mut self, size: u32) -> BTreeMap<u32, Vec<u8>> {
-        let part_of = |item: &(u64, Balances)| item.0 as Slot / size;
+        let part_of = |item: &(u64, Balances)| (item.0 >> 32) as u32;
+        let mut scratch = Vec::new();
         let mut chunks = Vec::new();
         for chunk in self.balances.chunks_mut() {
-            radix::sort_by_key(chunk, part_of);
+            // The slot gives way to its part and its place there, so that it is divided only once.
+            for (word, _) in chunk.iter_mut() {
+                let slot = *word as Slot;
+                *word = u64::from(slot / size) << 32 | u64::from(slot % size);
+            }
+            radix::sort_by_key_with(chunk, &mut scratch, part_of);
             chunks.push(&chunk[..]);
         }
         let mut patches = BTreeMap::new();
-        let mut merger = BalanceMerger::default();
-        while let Some(part) = chunks.iter().filter_map(|it| it.first()).map(part_of).min() {
-            merger.clear();
-            let first = u64::from(part) * u64::from(size);
+        let mut latest = LatestBalances::default();
+        let mut unread = chunks.clone();
+        while let Some(part) = unread.iter().filter_map(|it| it.first()).map(part_of).min() {
+            latest.clear();
             let mut count = 0;
-            for chunk in &mut chunks {
-                while let [(slot, balances), rest @ ..] = chunk
-                    && slot - first < u64::from(size)
+            for (nth, (chunk, unread)) in chunks.iter().zip(&mut unread).enumerate() {
+                while let [item, rest @ ..] = unread
+                    && part_of(item) == part
                 {
-                    merger.add((slot - first) as Slot, *balances);
+                    let index = nth * CHUNK + chunk.len() - unread.len();
+                    latest.set(item.0 as Slot, index as u32);
                     count += 1;
-                    *chunk = rest;
+                    *unread = rest;
                 }
             }
-            patches.insert(part, merger.patch(count * USUAL_BALANCE_SIZE));
+            let at = |index: u32| &chunks[index as usize / CHUNK][index as usize % CHUNK].1;
+            patches.insert(part, latest.patch(count * USUAL_BALANCE_SIZE, at));
         }
         patches
     }
