@@ -171,6 +171,8 @@ async fn a_restore_onto_a_backup_that_is_epochs_behind_needs_the_original_no_mor
     set_stores(&mut cluster, &backup).start_and_open().await;
     let restored = read_log(&cluster.client(), 0).await.unwrap();
     assert!(restored.starts_with(&history));
+    // If the salvaged disk had an unproven tail, even new payments wait for the marks.
+    cluster.mark_every_sender().await;
     let (epochs, _) = cluster.pay_until(|_| true).await;
     cluster.pay_until(|now| now > epochs + 1).await;
     cluster.stop([0]).run(&verify).assert_ok();
