@@ -22,6 +22,11 @@ pub const STAYS_CLOSED: &str = "the ledger stays closed";
 /// How many of the entries after `Restored` [`undone_restrictions`] needs. A raise may come first.
 pub const PLAN_ENTRIES: usize = 2;
 
+/// No token can give up every store. If they came back, a plan would take the lack of a note in them for
+/// proof that the restore can still be undone.
+const NEEDS_A_STORE: &str =
+    "One store must record the opening, so bring one back, or add a new one";
+
 /// The most losses that a refusal lists. A gRPC error must fit in a header.
 const MAX_LISTED: usize = 10;
 
@@ -110,18 +115,16 @@ impl StoreCheck {
 
     /// Tells the stores that the ledger is about to be opened, so that a later plan knows it even if the `Open`
     /// never reaches them. It skips a store that `review` could not read, which the operator has given up.
-    /// One store is enough, since a plan that cannot read them all assumes the worst.
+    /// One store is enough, since a plan that cannot read them all assumes the worst. With none, the ledger
+    /// stays closed.
     pub fn note_opening(&self, review: &Review) -> Result<(), Refusal> {
-        let is_gone = |name: &str| {
-            let mut losses = review.unrecorded.iter().chain(&review.recorded);
-            losses.any(|it| it.kind == LossKind::Gone && it.source == name)
-        };
         let Founding {
             ledger,
             incarnation,
         } = self.founding;
-        let mut result = Ok(());
-        for store in self.sources.stores.iter().filter(|it| !is_gone(it.name())) {
+        let mut result = Err(Refusal::Refused(format!("{STAYS_CLOSED}. {NEEDS_A_STORE}")));
+        let stores = self.sources.stores.iter();
+        for store in stores.filter(|it| !is_gone(review, it.name())) {
             let archive = Archive::new(store.clone(), ledger, incarnation, self.sources.geometry);
             let Err(outage) = archive.note_opening() else {
                 return Ok(());
@@ -142,6 +145,12 @@ impl StoreCheck {
         expect_ids(&self.sources, &self.known)?;
         Ok(review)
     }
+}
+
+/// Whether `review` could not read the store with this name.
+fn is_gone(review: &Review, name: &str) -> bool {
+    let mut losses = review.unrecorded.iter().chain(&review.recorded);
+    losses.any(|it| it.kind == LossKind::Gone && it.source == name)
 }
 
 /// A plan's record that it gave up restrictions, among the entries that follow its `Restored` entry.
@@ -192,7 +201,10 @@ fn rule(
         }
     };
     let is_confirmed = confirm.parse() == Ok(token);
-    if is_confirmed {
+    let mut stores = status.archive.iter().flat_map(|it| &it.buckets).peekable();
+    let needs_a_store =
+        status.closed && stores.peek().is_some() && stores.all(|it| is_gone(review, &it.name));
+    if is_confirmed && !needs_a_store {
         return Ok(review.controls(status.incarnation, status.level));
     }
     let mut text = format!("{STAYS_CLOSED}, since opening it would give up:");
@@ -217,10 +229,13 @@ fn rule(
     if let more @ 1.. = review.unrecorded.len().saturating_sub(MAX_LISTED) {
         _ = write!(text, "\n  and {more} more, which this replica's log lists");
     }
-    _ = write!(
-        text,
-        "\nTo give that up, run `mendlog open --confirm {token}`"
-    );
+    _ = match needs_a_store {
+        true => write!(text, "\n{NEEDS_A_STORE}"),
+        false => write!(
+            text,
+            "\nTo give that up, run `mendlog open --confirm {token}`"
+        ),
+    };
     Err(Refusal::Refused(text))
 }
 

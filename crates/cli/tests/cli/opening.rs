@@ -52,6 +52,20 @@ async fn restored_from_a_lagging_store() -> Cluster {
     cluster
 }
 
+/// Restarts the cluster with one more store, so that its first can be given up.
+async fn add_a_store(cluster: &mut Cluster) {
+    let second = flag(cluster, "second");
+    cluster.stop([0]).add_flags([second]).start([0]);
+    eventually(async || {
+        let status = cluster.replica(0).status().await;
+        let archive = status.map_err(|it| it.to_string())?.archive;
+        let is_recorded = archive.recorded_stores.len() == 2;
+        is_recorded.then_some(()).ok_or(format!("{archive:?}"))
+    })
+    .await;
+    uploaded(cluster).await;
+}
+
 fn token(refusal: &Ran) -> &str {
     &refusal.stderr.split_once("--confirm ").unwrap().1[..32]
 }
@@ -101,9 +115,12 @@ async fn entries_that_turn_up_after_a_restore_keep_it_closed_until_they_are_give
 #[tokio::test]
 async fn a_store_that_does_not_answer_keeps_the_ledger_closed_until_it_does_or_is_given_up() {
     for returns in [true, false] {
-        let cluster = restored_from_a_lagging_store().await;
+        let mut cluster = restored_from_a_lagging_store().await;
         assert_eq!(balance(&cluster, 2), 1);
         uploaded(&cluster).await;
+        if !returns {
+            add_a_store(&mut cluster).await;
+        }
         let [store, away] = ["archive", "away"].map(|it| cluster.root().join(it));
         fs::rename(&store, &away).unwrap();
 
@@ -112,6 +129,7 @@ async fn a_store_that_does_not_answer_keeps_the_ledger_closed_until_it_does_or_i
             .run("open --deadline 2s")
             .assert_fails(1, "was not read");
         if returns {
+            assert!(refusal.stderr.contains("must record"), "{refusal:?}");
             fs::rename(&away, &store).unwrap();
             cluster.run("open").assert_ok();
         } else {
@@ -455,9 +473,9 @@ async fn a_member_that_returns_with_the_same_stores_as_the_others_needs_no_token
 
 #[tokio::test]
 async fn the_retry_of_an_open_with_a_token_gets_its_first_answer_and_logs_nothing() {
-    let cluster = restored_from_a_lagging_store().await;
+    let mut cluster = restored_from_a_lagging_store().await;
     assert_eq!(balance(&cluster, 2), 1);
-    uploaded(&cluster).await;
+    add_a_store(&mut cluster).await;
     let [store, away] = ["archive", "away"].map(|it| cluster.root().join(it));
     fs::rename(&store, &away).unwrap();
     let refusal = cluster.run("open").assert_fails(1, "was not read");

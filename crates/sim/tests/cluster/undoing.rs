@@ -146,22 +146,29 @@ fn an_undo_is_refused_if_the_later_cluster_could_have_been_opened_on_other_store
     assert_eq!(objector(&cluster.restore_sources([])), later);
 }
 
+/// Bug S691.
 #[test]
-#[should_panic(expected = "the undo of an opened ledger goes ahead")]
-fn known_bug_s691_an_undo_is_refused_although_the_ledger_was_opened_without_its_stores() {
-    let (mut cluster, plan) = restored(1);
+fn no_token_opens_a_ledger_while_no_store_can_record_that() {
+    let (mut cluster, plan) = restored(2);
     cluster.assert_archived().run_for(seconds(5));
-    cluster.bucket(0).service().outage = Some(mendlog_archive::OutageCause::Unreachable);
+    let outage = Some(mendlog_archive::OutageCause::Unreachable);
+    cluster.bucket(0).service().outage = outage;
     let refusal = cluster.open_checked("").unwrap_err();
     let (_, token) = refusal.split_once("--confirm ").unwrap();
+
+    cluster.bucket(1).service().outage = outage;
+    for confirm in ["", &token[..32]] {
+        let refusal = cluster.open_checked(confirm).unwrap_err();
+        assert!(refusal.contains("must record the opening"), "{refusal}");
+    }
+    assert!(cluster.status(A).closed);
+
+    cluster.bucket(1).service().outage = None;
+    cluster.bucket(1).service().refused_keys = Some("/log/".into());
     cluster.open_checked(&token[..32]).unwrap();
     cluster.commit(transfer(1, 2, 7));
     cluster.destroy_all_disks();
     cluster.bucket(0).service().outage = None;
-
-    assert_eq!(
-        objector(&cluster.restore_sources([])),
-        Some(plan.founding.incarnation),
-        "the undo of an opened ledger goes ahead"
-    );
+    let later = Some(plan.founding.incarnation);
+    assert_eq!(objector(&cluster.restore_sources([])), later);
 }
