@@ -13,7 +13,7 @@ use serde::Serialize;
 use crate::refusals::{transfer_verdict, why_not_opened};
 
 /// The result of writing an item, in this run or an earlier one.
-#[derive(Clone, Copy, Serialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
 pub struct WriteResult {
     /// Whether the item was accepted, and if not, why.
     pub outcome: Outcome,
@@ -25,6 +25,16 @@ pub struct WriteResult {
     /// What an accepted sweep moved.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub moved: Option<u64>,
+}
+
+impl WriteResult {
+    /// The result of a line that was not sent, since it waits for marks after a restore, or depends on one that does.
+    pub const HELD_BACK: Self = Self {
+        outcome: Outcome::NotSent,
+        position: None,
+        earlier: false,
+        moved: None,
+    };
 }
 
 impl From<Receipt> for WriteResult {

@@ -281,7 +281,7 @@ pub struct Resending {
     /// After a restore, its incarnation. Give it only once your records show that what you send was never
     /// refused, since the restore may have given up the refusal
     #[arg(long, value_name = "N")]
-    incarnation: Option<u64>,
+    pub incarnation: Option<u64>,
 }
 
 impl Resending {

@@ -8,6 +8,7 @@ mod amount_comma;
 mod announce;
 pub(super) mod derived_id;
 mod earlier;
+mod held_back;
 mod hold_references;
 mod markers;
 pub(super) mod records;
@@ -26,9 +27,11 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use mendlog_client::{Client, Outcome};
+use mendlog_client::{Client, Outcome, Transfer};
+use tokio::sync::Mutex;
 
 use self::earlier::Comparison;
+use self::held_back::HeldBack;
 use self::senders::Senders;
 use self::sheet::{Lines, Sheet};
 use self::summary::Summary;
@@ -144,8 +147,23 @@ pub async fn run(args: Args) -> Result {
             turns.take(&uses).await?;
             announce::count_repeats(&client, &file, &repeats).await?;
             let refused = RefCell::new(refused);
-            let write = async |range| write_transfers(&client, &file, &uses, &refused, range).await;
-            import(&args, &lines, write, turns.end()).await
+            // Without the incarnation, a fenced line means that the file was not meant as a resend.
+            let is_resend = args.resending.incarnation.is_some();
+            let held_back = Mutex::new(HeldBack::default());
+            let submit = async |lines: Vec<Transfer>| match is_resend {
+                true => held_back.lock().await.submit(&client, &lines).await,
+                false => Ok(Vec::from_iter(
+                    client.submit(lines).await?.iter().map(WriteResult::from),
+                )),
+            };
+            let write = async |range| {
+                write_transfers(&client, &file, &uses, &refused, &submit, range).await
+            };
+            let finish = async {
+                held_back.lock().await.expect_none()?;
+                turns.end().await
+            };
+            import(&args, &lines, write, finish).await
         }
     }
 }
@@ -186,6 +204,7 @@ async fn write_transfers(
     file: &Comparison<'_>,
     uses: &Uses,
     refused: &RefCell<refused::Refused>,
+    submit: &impl AsyncFn(Vec<Transfer>) -> Written,
     range: Range<usize>,
 ) -> Written {
     let mut lines = Vec::from_iter(range.clone().map(|index| file.to_send(index)));
@@ -199,12 +218,12 @@ async fn write_transfers(
     client.vouch_for(&mut unsent).await?;
     let mut sent = Vec::new();
     if !unsent.is_empty() {
-        sent.extend(client.submit(unsent).await?.iter());
+        sent = submit(unsent).await?;
     }
     let mut sent = sent.into_iter();
-    let receipts = earlier.into_iter().map(|it| it.or_else(|| sent.next()));
-    let results: Vec<WriteResult> = receipts
-        .map(|it| it.expect("each line was found or sent").into())
+    let results: Vec<WriteResult> = (earlier.into_iter())
+        .map(|it| it.map(WriteResult::from).or_else(|| sent.next()))
+        .map(|it| it.expect("each line was found or sent"))
         .collect();
     let is_final_refusal = |it: Outcome| it != Outcome::Accepted && it.is_final();
     let refusals = range
@@ -289,7 +308,7 @@ fn next_request<T: Item>(rest: &[T]) -> &[T] {
 
 #[cfg(test)]
 mod tests {
-    use mendlog_client::{AccountId, Transfer};
+    use mendlog_client::AccountId;
 
     use super::*;
 

@@ -56,6 +56,7 @@ impl Summary {
         self.has_unaccepted_post |= item.is_post();
         let id = item.id().to_string();
         let remark = match outcome {
+            _ if result == WriteResult::HELD_BACK => "undecided: held back".to_owned(),
             Outcome::DuplicateId if T::MOVES_MONEY => format!("conflict: {outcome}: {id}"),
             Outcome::InDoubt => format!("undecided: {outcome}: {id}"),
             _ if !outcome.is_final() => format!("undecided: {outcome}"),

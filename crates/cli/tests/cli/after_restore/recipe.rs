@@ -4,7 +4,7 @@
 use std::fs;
 use std::time::Duration;
 
-use mendlog_client::{AccountId, Client, Error, Outcome, Receipt, Transfer, Uuid};
+use mendlog_client::{Account, AccountId, Client, Error, Outcome, Receipt, Transfer, Uuid};
 
 use super::{archive_flag, pay, restore_closed, wait_until_archived};
 use crate::cluster::{Cluster, Ran};
@@ -351,27 +351,41 @@ async fn a_lost_hold_stays_voided_if_whoever_saw_the_void_cancels_it() {
     assert_eq!(received_by_bank_2(&cluster).await, 111);
 }
 
+/// Bug S722.
 #[tokio::test]
-async fn a_silent_bank_stops_only_the_file_of_its_own_debits() {
+async fn a_silent_bank_stops_only_its_own_lines_of_a_file_and_those_that_need_them() {
     let mut cluster = three_banks().await;
-    let kept = cluster.client().pay(pay(1, 2, 1)).await.unwrap();
-    let [funding, fee] = [pay(1, 2, 500), pay(2, 1, 1)].map(|it| line_of(&it));
+    let no_overdraft = vec![Account::new(AccountId(4), 1, "GBP")];
+    let opened = cluster.client().create_accounts(no_overdraft).await;
+    opened.unwrap().all_accepted().unwrap();
+    let kept = cluster.client().pay(pay(1, 4, 30)).await.unwrap();
+    let lines = [
+        pay(1, 2, 500),
+        pay(2, 1, 1),
+        pay(2, 4, 100),
+        // Account 4 has the funds for this, but not for the next.
+        pay(4, 2, 20),
+        pay(4, 2, 70),
+        pay(1, 2, 2000),
+        pay(2, 1, 3),
+    ];
+    write_file(&cluster, "file.csv", &lines.map(|it| line_of(&it)).concat());
     let incarnation = lose_after(&mut cluster, kept).await;
     let mark = format!("limits set --reconciled {incarnation}");
     operate(&cluster, &mark).assert_ok();
     operate(&cluster, &format!("{mark} --bank 1")).assert_ok();
-    let import = |lines: &str| {
-        write_file(&cluster, "file.csv", lines);
-        let line = format!("import file.csv --incarnation {incarnation}");
-        operate(&cluster, &line)
-    };
 
-    import(&format!("{funding}{fee}")).assert_fails(1, "in a file of their own");
-    import(&fee).assert_fails(1, "until bank 2 has");
-    import(&funding).assert_ok();
-    assert_eq!(received_by_bank_2(&cluster).await, 501);
+    operate(&cluster, "import file.csv").assert_fails(1, "nothing has moved");
+    let import = format!("import file.csv --incarnation {incarnation}");
+    for accepted in ["3 accepted, 0", "0 accepted, 3"] {
+        let ran = operate(&cluster, &import);
+        let summary = format!("{accepted} accepted earlier, 0 refused, 4 undecided");
+        assert!(ran.stdout.contains(&summary), "{ran:#?}");
+        ran.assert_fails(5, "until bank 2 has");
+        assert_eq!(received_by_bank_2(&cluster).await, 2520);
+    }
 
     run_as(&cluster, "bank-2", &mark).assert_ok();
-    import(&fee).assert_ok();
-    assert_eq!(received_by_bank_2(&cluster).await, 500);
+    operate(&cluster, &import).assert_ok();
+    assert_eq!(received_by_bank_2(&cluster).await, 2590 - 104);
 }
