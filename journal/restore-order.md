@@ -58,6 +58,28 @@ What stays is a clock that first runs fast inside the lost entries. In one histo
 the clock is right, and the bank makes that transfer ten minutes later as a new payment. The kept log and the request are the same, and the second must be paid at once. Even then the invoice is paid twice only if the
 replacement slips past in the same way, since step 1 otherwise finds the failure paid.
 
+### Leads that only a plan can know
+
+Level 6 records no leads, and a restore forgets those in the entries that it cuts off.
+
+| Option | Result |
+|---|---|
+| Doubt every bank's dates by an hour when a plan raises the level | Stops every bank after the first restore of an upgraded ledger |
+| Use the longest lead that level 6 keeps for its ID window | It is one number for all banks, and never lapses. One wrong clock, years ago, would stop them all |
+| Let the restored replicas note leads while they replay | They start from different checkpoints, so their states would differ |
+| **The plan reads the log, and logs each sender's lead** | Built. It reads the given-up entries anyway. Of the kept log it reads 4 GiB, which is five minutes at 150,000 a second, or all of a small ledger |
+
+A week of kept log would be 8 TB at that rate, so a bank that sent nothing in those minutes is missed. The plan has no accounts, so the operator's lead counts for every bank.
+The record is a `GaveUp` entry with a reserved hash, as for undone restrictions. A new kind of control would have changed the API and four clients, and 0.6.0's readers could not show it.
+
+Three more ways were weighed for a lead that no source has, and none was built:
+
+| Option | Why not |
+|---|---|
+| Until its mark, trust only a date that is within seconds of its arrival | A retry loop arrives in that moment too, and a bank with a slow clock or a queue would stop |
+| Remember that an unmarked bank has sent a date that is ahead since the opening | It helps only if the clock is still fast, and a fenced request is not logged, so each replica would know something else |
+| Delay a bank's first fast transfer until a store has its lead, unless the stores are down | Entries are lost for long only while the stores are down, which is the case that it leaves out |
+
 ## Cost
 
 - After an ordinary restore, undated IDs and posts of older holds wait for two marks. A silent bank's holds can expire unposted.

@@ -21,8 +21,12 @@ The note is `incarnations/L-I-opened`. It is no part of the ledger's state, and 
 
 Enough of that cluster's own disks lift the doubt, since one of them would have the entry. That is the usual case for a recovery in place.
 
-**What is left.** An operator may open a ledger while all its stores are silent, by giving them up with a token. Then no note is written. Take two histories. In both, the restored cluster starts, the stores go silent, and later
-the cluster is destroyed and the stores return. In one, the operator opened it meanwhile. The stores hold the same bytes in both, so no plan can tell them apart.
+**Opening with no store.** At first an operator could open a ledger while all its stores were silent, by giving them up with a token. Then no note was written ([S691](bugs/S691.md)). Take two histories. In both, the restored cluster starts, the stores go silent, and later
+the cluster is destroyed and the stores return. In one, the operator opened it meanwhile. The stores hold the same bytes in both, so no plan can tell them apart, and one history had to go.
 
-To refuse in both would be the second option above. To keep the ledger closed while every store is silent would stop payments, after a disaster, for a fault that otherwise never does, and an existing test promises the opposite.
-So that undo goes ahead ([S691](bugs/S691.md)). At level 7 it is still safe for the banks, since every transfer waits after any undo until its bank has cancelled its failures.
+| Option | Result |
+|---|---|
+| Refuse the undo in both | That is the second option above |
+| Have each replica note a clean stop while closed, and refuse an undo without those notes | A cluster that was killed could not be undone without the flag |
+| Write the note to a store that answers but has been emptied | A bare mount point would take it, and hide it once the share is mounted again |
+| **Keep the ledger closed until one store takes the note** | Built. It was first rejected because it stops payments for a store's outage. But a start now waits for every store, so only an outage between the start and the opening meets it |

@@ -1,6 +1,6 @@
 # K30: a refusal that a restore gave up no longer holds its ID
 
-**Status:** open, for a clock that first runs fast in the lost entries, or below level 7
+**Status:** open, for a clock that first runs fast in entries that no source has
 
 **Found by** the project's own list of limitations, and shown on real processes by an independent test of the known bugs, by a model.
 
@@ -29,5 +29,8 @@ The ledger now remembers each bank's lead, and doubts its dates by that much: `a
 A lead that first appears in the lost entries stays open. [The design](../restore-order.md#dates-that-are-ahead) has the two histories that the ledger cannot tell apart without stopping every bank.
 `known_bug_k30_a_clock_that_first_runs_fast_in_the_lost_entries_gets_a_retry_past_the_fence` shows it.
 
-An independent test then showed that the same happens to a ledger that is restored from level 6, however long the clock has been fast, since level 6 records no leads: `known_bug_k30_a_clock_that_ran_fast_only_below_level_7_gets_a_retry_past_the_fence`.
-Doubting every bank's dates by an hour when a plan raises the level would close it, but would stop all new payments of unmarked banks after the first restore of any upgraded ledger. The better fix is for the plan to work the leads out from the last epoch, and log them. Neither was built.
+An independent test then showed that the same happened to a ledger that is restored from level 6, however long the clock had been fast, since level 6 records no leads.
+A plan now works the leads out and logs them, from the last 4 GiB of a kept log whose checkpoint is below level 7, and from every given-up entry that it can read.
+[The design](../restore-order.md#leads-that-only-a-plan-can-know) has the options, and what was tried for the entries that no source has.
+
+**Tests.** `a_clock_that_ran_fast_only_below_level_7_gets_no_retry_past_the_fence`, `a_clock_that_first_runs_fast_in_the_entries_that_are_cut_off_gets_no_retry_past_the_fence`

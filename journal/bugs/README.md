@@ -990,7 +990,7 @@ The tests of 0.6.0 used the numbers from U1 again. A page with such a number has
 | [S683](S683.md) | The gateways paid a queued retry of a lost refusal, and failed when they were fenced | fixed |
 | [S684](S684.md) | A test of the gateways failed now and then | fixed |
 | [S690](S690.md) | `mendlog dev --tls` said that it was ready before a bank could see the primary | fixed |
-| [S691](S691.md) | The undo of a restore is not refused if its ledger was opened with every store given up | open |
+| [S691](S691.md) | The undo of a restore is not refused if its ledger was opened with every store given up | fixed |
 | [S692](S692.md) | A retry can name another earlier use of its ID | open |
 | [S694](S694.md) | The operator cannot repeat a file of posts that the payee and then the payer have imported | open |
 | [S695](S695.md) | A recovery that loses nothing closes the ledger if an earlier restore gave up entries | open |

@@ -8,3 +8,4 @@
 A request that no disk had, or an unproven tail, makes a payer wait for marks that never came.
 
 **Fix.** The test marks the senders straight after the opening, as the runbook says for senders with no failures. Its load, faults and final check are the same.
+That change dropped the test's assertion that `open` says "Opened", which a review noticed, and it is back. `a_restore_onto_a_backup_that_is_epochs_behind_needs_the_original_no_more` pays after a salvage, so it now marks its senders too.

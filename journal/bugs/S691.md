@@ -1,6 +1,6 @@
 # S691: the undo of a restore is not refused if its ledger was opened with every store given up
 
-**Status:** open
+**Status:** fixed
 
 **Found by** the model that fixed [U24](U24.md), while it listed the ways in which an opening can leave no note.
 
@@ -9,8 +9,11 @@ A restore from the earlier incarnation goes ahead without `--bring-back`, and br
 
 **Cause.** The note of an opening is written only to a store that was not given up, and a plan takes the lack of a note as proof.
 
-**Why it is open.** The stores hold the same bytes as if the ledger had never been opened. [The design](../undoing-an-opened-restore.md) has the two ways to refuse, and what each costs.
-A third was not tried: the replicas could write the note once a store returns, which would help only if the cluster outlives the outage, and then the log gets there too.
-At level 7, every transfer waits after an undo until its bank has cancelled its failures.
+**Fix.** No token gives up every store. `mendlog open` lists the stores that it could not read, and asks for one of them or a new one. The plan could not be mended instead, since the stores hold the same bytes whether or not the ledger was opened.
+[The design](../undoing-an-opened-restore.md) has the options.
 
-**Test.** `known_bug_s691_an_undo_is_refused_although_the_ledger_was_opened_without_its_stores`
+**Test.** `no_token_opens_a_ledger_while_no_store_can_record_that`. It replaces the expected failure, whose opening is now refused.
+Two tests in `crates/cli/tests/cli/opening.rs` gave up a cluster's only store. They now add a second store first, and assert the same things.
+
+**Cost.** A restored ledger whose stores all fail between its start and its opening stays closed until one answers. The start already waits for every store, so that window is short.
+An undo that is not given the store with the note is the known limit of a restore that lacks a store.

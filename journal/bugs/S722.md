@@ -8,9 +8,17 @@
 
 **Cause.** A transfer that waits stops its whole request, and `import` puts up to 2,000 lines in one.
 
-**Fix.** The steps were changed, and `import` was not: a file that mixes banks still waits for all of them. The operator makes one file for each debited bank, and the error says so. A bank may pass over a transfer that waits, unless a later one depends on it. The page says to lift the two-person rule first.
-`import` could have skipped the lines that wait. But a later line may spend what a skipped one pays in, and its refusal would be final.
+**First attempt.** Only the steps were changed, to one file for each debited bank. A review did not count that as a fix.
 
-**Test.** `a_silent_bank_stops_only_the_file_of_its_own_debits`
+**Fix.** With `--incarnation`, `import` halves a fenced request until it has found the chain that waits. It holds that back, with the later debits of its bank, and sends the rest (`held_back.rs`).
+A refusal is final, so it also holds back a later line that closes a held-back hold, or that touches the same account or net debit cap and does not fit in what is there now, beside what the held-back lines need. All of those are reported as undecided.
 
-**Cost.** One file and one command for each debited bank. The two-person rule is off while the operator imports.
+| Rejected | Why |
+|---|---|
+| Read the bank from the error's text | It would break with any change of wording, and names only the first |
+| Read the marks, and work out what waits | It would be a second copy of the fence's rule, with its dates and leads |
+| Hold back every later debit of an account that a waiting line pays into | One small fee from the silent bank would stop all the funding from the operator's account |
+
+**Test.** `a_silent_bank_stops_only_its_own_lines_of_a_file_and_those_that_need_them`. It replaces a test that asserted the bug. No test has a net debit cap.
+
+**Cost.** About 22 more calls for each silent bank, and two reads for each request once a line waits. Each post that waits is found by itself. The operator must still lift the two-person rule to import, as at any other time.

@@ -22,7 +22,8 @@ pub enum Control {
     /// Marks a restore from the archive, which begins a new incarnation of the log. The ledger then
     /// refuses writes until [`Self::Open`]. Only `mendlog restore` logs this control.
     Restored(Restored),
-    /// Records a loss that the operator has accepted. It changes no state. It follows
+    /// Records a loss that the operator has accepted. It changes no state, unless it is a
+    /// [lead of dates](GaveUp::DATE_LEAD). It follows
     /// [`Self::Restored`] in the same request, or a replica logs it just before [`Self::Open`].
     GaveUp(GaveUp),
     /// Lets a restored ledger accept writes and expire holds again. It is refused unless

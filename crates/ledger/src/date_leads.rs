@@ -2,14 +2,15 @@
 //!
 //! A transfer that was dated further ahead than an outage was long looks as if it had been made after the
 //! restore. A fast clock shows in the kept log, so [the fence](crate::fence) doubts that bank's dates for
-//! that much longer, and no other bank's.
+//! that much longer, and no other bank's. A plan logs the leads that only it can know of: those from below
+//! level 7, and those in the entries that it gives up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use mendlog_base::Timestamp;
+use mendlog_base::{Hash, Position, Timestamp};
 
-use crate::BankId;
+use crate::{BankId, GaveUp, Transfer};
 
 /// A date that is no further ahead than this is taken to be right. No restore is so quick.
 pub(crate) const TOLERATED_LEAD: Duration = Duration::from_secs(1);
@@ -20,11 +21,52 @@ const MEMORY: Duration = Duration::from_secs(7 * 24 * 3600);
 /// How often a steady lead is noted again.
 const REFRESH: Duration = Duration::from_secs(3600);
 
+/// The key of a lead that counts for every bank. No bank has this number.
+const EVERY_BANK: BankId = BankId(0);
+
+/// How far `date` is ahead of `time`, in seconds that are rounded up to a power of two, if that counts as a lead.
+fn lead_of(date: Timestamp, time: Timestamp) -> Option<u32> {
+    let seconds = || (date.0 - time.0).div_ceil(1_000_000_000) as u32;
+    let counts = date > time + TOLERATED_LEAD && date <= time + LONGEST_LEAD;
+    counts.then(|| seconds().next_power_of_two())
+}
+
+impl Transfer {
+    /// The date that is part of this transfer's name, if it has one.
+    pub(crate) fn name_date(&self) -> Option<Timestamp> {
+        let named_date = self.created_at.filter(|_| self.named_by_date);
+        self.id.date().or(named_date)
+    }
+
+    /// The lead in seconds that this transfer shows if it is logged at `time`. A post or a void shows none, since
+    /// the payee may have dated it.
+    pub fn date_lead(&self, time: Timestamp) -> Option<u32> {
+        lead_of(self.name_date()?, time).filter(|_| self.kind.closes().is_none())
+    }
+}
+
+impl GaveUp {
+    /// The `loss` of an entry with which a plan gives up trusting a bank's dates. Its positions stand for the
+    /// bank, or 0 for every bank, and the lead in seconds.
+    pub const DATE_LEAD: Hash = Hash([0xfe; Hash::SIZE]);
+
+    /// The entry that records a lead of `bank`, or of every bank.
+    pub fn of_date_lead(token: Hash, bank: Option<BankId>, seconds: u32) -> Self {
+        Self {
+            token,
+            loss: Self::DATE_LEAD,
+            first: Position(bank.unwrap_or(EVERY_BANK).0.into()),
+            last: Position(seconds.into()),
+        }
+    }
+}
+
 /// One bank's lead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct DateLead {
     /// The lead in seconds, rounded up to a power of two.
     pub seconds: u32,
+    /// This is 0 from a plan's entry until the opening, since the plan may have seen it long after its target.
     pub seen_at: Timestamp,
 }
 
@@ -35,11 +77,7 @@ pub(crate) struct DateLeads(pub BTreeMap<BankId, DateLead>);
 impl DateLeads {
     /// What to record for `bank`, if a transfer dated `date` that is logged at `time` tells anything new.
     pub fn news(&self, bank: BankId, date: Timestamp, time: Timestamp) -> Option<DateLead> {
-        if date <= time + TOLERATED_LEAD || date > time + LONGEST_LEAD {
-            return None;
-        }
-        let seconds = (date.0 - time.0).div_ceil(1_000_000_000) as u32;
-        let seconds = seconds.next_power_of_two();
+        let seconds = lead_of(date, time)?;
         let is_news = self.0.get(&bank).is_none_or(|known| {
             seconds > known.seconds
                 || seconds == known.seconds && time > known.seen_at + REFRESH
@@ -51,10 +89,32 @@ impl DateLeads {
         })
     }
 
+    /// Applies a plan's entry with the loss [`GaveUp::DATE_LEAD`].
+    pub fn add_planned(&mut self, entry: GaveUp, time: Timestamp) {
+        let bank = BankId(entry.first.0 as u32);
+        let is_current = |it: &&DateLead| it.seen_at.0 == 0 || time <= it.seen_at + MEMORY;
+        let known = self.0.get(&bank).filter(is_current);
+        let lead = DateLead {
+            seconds: known.map_or(0, |it| it.seconds).max(entry.last.0 as u32),
+            seen_at: Timestamp(0),
+        };
+        self.0.insert(bank, lead);
+    }
+
+    /// Counts the leads that plans have logged as seen at the opening.
+    pub fn open(&mut self, time: Timestamp) {
+        let planned = self.0.values_mut().filter(|it| it.seen_at.0 == 0);
+        planned.for_each(|it| it.seen_at = time);
+    }
+
     /// The latest date that `bank`'s transfers may have had by `time`.
     pub fn latest_date(&self, bank: BankId, time: Timestamp) -> Timestamp {
-        let lead = self.0.get(&bank).filter(|it| time <= it.seen_at + MEMORY);
-        time + Duration::from_secs(lead.map_or(0, |it| it.seconds.into()))
+        let leads = [bank, EVERY_BANK]
+            .into_iter()
+            .flat_map(|it| self.0.get(&it));
+        let leads = leads.filter(|it| time <= it.seen_at + MEMORY);
+        let longest = leads.map(|it| it.seconds).max().unwrap_or(0);
+        time + Duration::from_secs(longest.into())
     }
 
     /// A date that is no earlier than any bank's [`Self::latest_date`].

@@ -121,7 +121,7 @@ impl Restores {
         let is_trusted =
             |date| date + ID_DATE_GRAIN > latest_old_date() && date <= now + MAX_DATE_LEAD;
         let is_new = || {
-            self.is_new(transfer, now) == Some(true) && name_date(transfer).is_some_and(is_trusted)
+            self.is_new(transfer, now) == Some(true) && transfer.name_date().is_some_and(is_trusted)
         };
         match transfer.kind {
             TransferKind::Void { .. } | TransferKind::Expire { .. } | TransferKind::Note => None,
@@ -143,10 +143,24 @@ impl Restores {
         mark.is_some_and(|it| self.began_since(it, since))
     }
 
+    /// The last position that stands for a sender whose mark is `mark`, whichever incarnation it asks about.
+    /// It is `None` if the sender has been marked since every recent restore.
+    ///
+    /// A sender that takes its feed's incarnation for that of its answers would otherwise never learn that
+    /// a payment was lost.
+    pub fn last_kept_unreconciled(&self, mark: Option<u64>, now: Timestamp) -> Option<Position> {
+        let fences = self.earlier_fences.iter().chain(&self.fence);
+        let recent = fences.filter(|it| it.is_recent(now));
+        let mut restores = recent.map(|it| it.restored_at);
+        let first = restores.find(|&at| !mark.is_some_and(|it| self.began_since(it, at)))?;
+        let before = Position(first.0.saturating_sub(1));
+        self.last_kept(self.incarnation_at(before), before)
+    }
+
     /// Whether a transfer was made after the opening, or `None` if its name does not show that.
     fn is_new(&self, transfer: &Transfer, now: Timestamp) -> Option<bool> {
         let opened_at = self.fenced_until();
-        let date = name_date(transfer)?;
+        let date = transfer.name_date()?;
         // Any such date was too far ahead for the old ledger to run the transfer.
         let is_beyond_doubt = opened_at.is_some_and(|it| date > it + MAX_DATE_LEAD);
         // A date that is ahead of the clock may have been as far ahead when it was first sent.
@@ -178,12 +192,6 @@ fn bank_of(sender: Caller) -> Option<BankId> {
     }
 }
 
-/// The date that is part of a transfer's name, if it has one.
-fn name_date(transfer: &Transfer) -> Option<Timestamp> {
-    let named_date = transfer.created_at.filter(|_| transfer.named_by_date);
-    transfer.id.date().or(named_date)
-}
-
 #[cfg(test)]
 mod tests {
     use mendlog_base::Hash;
@@ -209,7 +217,7 @@ mod tests {
         };
         restores.restore(Position(incarnation * 100), entry);
         if !is_complete {
-            restores.raise_fence();
+            restores.raise_fence(mendlog_base::Level::V6, Timestamp(0));
         }
         restores.open(incarnation, Timestamp(OPENED * SECOND));
     }

@@ -6,12 +6,23 @@
 //! begins a new *incarnation* of the log, and a feed cursor names the incarnation that it was read
 //! from. The history of restores is part of the replicated state and of snapshots.
 
-use mendlog_base::{Position, Timestamp, varint};
+mod lost_voids;
 
+use std::time::Duration;
+
+use mendlog_base::{Level, Position, Timestamp, varint};
+
+use self::lost_voids::LostVoids;
 use crate::date_leads::{DateLead, DateLeads};
-use crate::{BankId, IncarnationFlags, Outcome, Restored};
+use crate::{BankId, IncarnationFlags, Outcome, Restored, TransferId};
+
+/// For how long after its opening a restore counts as [recent](Fence::is_recent).
+const RECENT: Duration = Duration::from_secs(7 * 24 * 3600);
 
 // In a snapshot, these stand for the position in a row that is no restore.
+const LOST_VOID_ROW: Position = Position(u64::MAX - 5);
+const VOIDING_BANK_ROW: Position = Position(u64::MAX - 4);
+const EARLIER_FENCE_ROW: Position = Position(u64::MAX - 3);
 const WAITS_ROW: Position = Position(u64::MAX - 2);
 const OLD_HOLDS_ROW: Position = Position(u64::MAX - 1);
 const LEAD_ROW: Position = Position(u64::MAX);
@@ -37,6 +48,14 @@ pub(crate) struct Fence {
     pub opened_at: Option<Timestamp>,
 }
 
+impl Fence {
+    /// Whether senders may still be reconciling with this restore. Without a limit, a bank that never needed
+    /// a mark would be sent back to this restore by every later one.
+    pub fn is_recent(&self, now: Timestamp) -> bool {
+        self.opened_at.is_none_or(|it| now <= it + RECENT)
+    }
+}
+
 /// What decides which transfers [wait for marks](crate::fence). A ledger has this once its fence has
 /// been opened at level 7.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,8 +77,11 @@ pub struct Restores {
     /// name, each with the last position that it shares. See [`CursorLimits`](crate::CursorLimits).
     pub(crate) limits: Vec<(u64, Position)>,
     pub(crate) fence: Option<Fence>,
+    /// From level 7, those that were recent when the last was raised, oldest first.
+    pub(crate) earlier_fences: Vec<Fence>,
     pub(crate) waits: Option<Waits>,
     pub(crate) leads: DateLeads,
+    pub(crate) lost_voids: LostVoids,
     pub(crate) closed: bool,
 }
 
@@ -236,7 +258,12 @@ impl Restores {
 
     /// Records that a plan has left the ledger closed. One that gives nothing up opens it in the same
     /// request instead.
-    pub(crate) fn raise_fence(&mut self) {
+    pub(crate) fn raise_fence(&mut self, level: Level, time: Timestamp) {
+        let replaced = (self.fence).filter(|it| Some(it.restored_at) != self.restored_at());
+        if level >= Level::V7 {
+            self.earlier_fences.extend(replaced);
+            self.earlier_fences.retain(|it| it.is_recent(time));
+        }
         self.fence = self.restored_at().map(|restored_at| Fence {
             restored_at,
             opened_at: None,
@@ -250,9 +277,10 @@ impl Restores {
             return Outcome::NotPermitted;
         }
         self.closed = false;
-        if let Some(fence) = &mut self.fence {
+        for fence in self.earlier_fences.iter_mut().chain(&mut self.fence) {
             fence.opened_at.get_or_insert(time);
         }
+        self.leads.open(time);
         Outcome::Accepted
     }
 
@@ -318,6 +346,16 @@ impl Restores {
             let bank_and_seconds = u64::from(bank.0) << 32 | u64::from(lead.seconds);
             add(LEAD_ROW, bank_and_seconds, lead.seen_at.0);
         }
+        for fence in &self.earlier_fences {
+            let opened_at = fence.opened_at.unwrap_or_default();
+            add(EARLIER_FENCE_ROW, fence.restored_at.0, opened_at.0);
+        }
+        for ((bank, restored_at), holds) in &self.lost_voids.0 {
+            add(VOIDING_BANK_ROW, bank.0.into(), restored_at.0);
+            for hold in holds.iter() {
+                add(LOST_VOID_ROW, (hold.0 >> 64) as u64, hold.0 as u64);
+            }
+        }
         if rows.is_empty() {
             return;
         }
@@ -343,6 +381,21 @@ impl Restores {
                 let bank = BankId((row.incarnation >> 32) as u32);
                 self.leads.0.insert(bank, lead);
             }
+            (EARLIER_FENCE_ROW, _) if self.fence.is_some() => self.earlier_fences.push(Fence {
+                restored_at: Position(row.incarnation),
+                opened_at: last.map(Timestamp),
+            }),
+            (VOIDING_BANK_ROW, Some(_)) => {
+                let key = (BankId(row.incarnation as u32), Position(row.parent));
+                self.lost_voids.0.insert(key, Default::default());
+            }
+            (LOST_VOID_ROW, _) => {
+                let Some((&(bank, restored_at), _)) = self.lost_voids.0.last_key_value() else {
+                    return false;
+                };
+                let hold = u128::from(row.incarnation) << 64 | u128::from(row.parent);
+                self.lost_voids.add(bank, restored_at, TransferId(hold));
+            }
             (OLD_HOLDS_ROW, Some(waits)) => waits.old_holds_until = last.map(Timestamp),
             (WAITS_ROW, None) if self.fence.is_some() => {
                 self.waits = Some(Waits {
@@ -351,7 +404,7 @@ impl Restores {
                     old_holds_until: None,
                 })
             }
-            _ if row.position >= WAITS_ROW || !has_only_forks_and_limits => return false,
+            _ if row.position >= LOST_VOID_ROW || !has_only_forks_and_limits => return false,
             _ if row.incarnation == 0 => self.limits.push((row.parent, row.position)),
             (Position(0), _) => {
                 self.fence = Some(Fence {
@@ -492,6 +545,31 @@ mod tests {
         assert_eq!(kept(&restores), [8, 8, 50].map(|it| Some(Position(it))));
     }
 
+    /// Bugs U23 and U25.
+    #[test]
+    fn a_sender_keeps_no_answer_from_after_a_recent_restore_until_it_is_marked() {
+        let day = |nth: u64| Timestamp(nth * 24 * 3600 * 1_000_000_000);
+        let mut restores = Restores::default();
+        for (position, incarnation, time) in [(101, 7, day(1)), (201, 8, day(3))] {
+            let entry = Restored {
+                incarnation,
+                parent: restores.incarnation(),
+                parent_hash: Hash::ZERO,
+                cursors: CursorLimits::NONE,
+            };
+            restores.restore(Position(position), entry);
+            restores.raise_fence(Level::V7, time);
+            restores.open(incarnation, time);
+        }
+        let kept = |now| {
+            let marks = [None, Some(7), Some(8)];
+            marks.map(|mark| Some(restores.last_kept_unreconciled(mark, now)?.0))
+        };
+        assert_eq!(kept(day(4)), [Some(100), Some(200), None]);
+        assert_eq!(kept(day(9)), [Some(200), Some(200), None]);
+        assert_eq!(kept(day(11)), [None; 3]);
+    }
+
     #[test]
     fn a_cursor_of_an_unknown_incarnation_is_given_no_position_to_go_back_to() {
         let stale = restored(&[(91, 8, 0)]).check_cursor(7, Position(60));
@@ -523,7 +601,7 @@ mod tests {
     fn a_snapshot_keeps_the_restores() {
         let mut ledger = crate::Ledger::new(1);
         let mut restores = restored(&[(101, 7, 0), (201, u64::MAX, 7)]);
-        restores.raise_fence();
+        restores.raise_fence(Level::V6, Timestamp(0));
         restores.open(u64::MAX, Timestamp(5));
         let in_doubt = Waits {
             doubts: 3,
@@ -548,6 +626,15 @@ mod tests {
             with_lead.leads.0.insert(BankId(u32::MAX), lead);
             cases.push(with_lead);
         }
+        let mut with_the_rest = with(Some(ordinary));
+        for (bank, hold) in [(1, u128::MAX), (1, 5), (2, 5)] {
+            (with_the_rest.lost_voids).add(BankId(bank), Position(201), TransferId(hold));
+        }
+        with_the_rest.earlier_fences.push(Fence {
+            restored_at: Position(101),
+            opened_at: Some(Timestamp(2)),
+        });
+        cases.push(with_the_rest);
         for restores in cases {
             ledger.restores = restores.into();
             let scan = ledger.begin_scan(0);
@@ -592,7 +679,7 @@ mod tests {
                 },
             };
             restores.restore(Position(position), restored);
-            restores.raise_fence();
+            restores.raise_fence(Level::V6, Timestamp(0));
             restores.open(incarnation, Timestamp(position));
         }
         restores.begin_waits(None);

@@ -52,6 +52,7 @@ mod redaction;
 #[cfg(test)]
 mod round_trip_tests;
 mod segment_index;
+mod sent_transfers;
 mod snapshot;
 mod state_machine;
 mod statement;
@@ -79,6 +80,7 @@ pub use query::{
 };
 pub use receipt_tree::{SignedHead, TreeHead};
 pub use segment_index::SegmentIndex;
+pub use sent_transfers::sent_transfers;
 pub use snapshot::Unparsed;
 pub use state_machine::{
     Deadline, Handles, HoldCounts, KnownDuplicates, MAX_SEARCH_ENTRIES, Maintainer,

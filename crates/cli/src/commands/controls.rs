@@ -130,6 +130,15 @@ pub fn describe(control: &Control) -> String {
             "the restrictions at positions {first_position} to {last_position} of another log as undone, by the plan {token}"
         ),
         Control::GaveUp {
+            ref last_block_hash,
+            first_position: bank,
+            last_position: seconds,
+            ..
+        } if *last_block_hash == mendlog_ledger::GaveUp::DATE_LEAD.to_string() => match bank {
+            0 => format!("every bank's dates as up to {seconds} s ahead"),
+            _ => format!("bank {bank}'s dates as up to {seconds} s ahead"),
+        },
+        Control::GaveUp {
             ref token,
             first_position,
             last_position,

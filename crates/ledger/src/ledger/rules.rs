@@ -145,7 +145,7 @@ impl Ledger {
                     return Outcome::NotPermitted;
                 }
             }
-            Control::GaveUp(_) => {}
+            Control::GaveUp(entry) => self.note_given_up(entry, context.time),
             Control::Archived { .. } if self.level >= Level::V4 => self.id_use.is_bounded = true,
             Control::RaiseLevel(to) if to > self.level => self.note_raise(context, to),
             // These controls change nothing in the ledger. They concern the archive and the level,
@@ -415,6 +415,11 @@ impl Ledger {
             payer.account.currency != payee.account.currency,
             Outcome::CurrencyMismatch,
         )?;
+
+        if matches!(kind, Kind::Hold | Kind::FirmHold) {
+            let is_voided = self.restores.lost_voids.contains(payer.account.bank, id);
+            refuse_if(is_voided, Outcome::HoldNotOpen)?;
+        }
 
         let moves = kind.moves_money();
         let closed = match kind.closes_hold() {

@@ -48,7 +48,7 @@ impl Ledger {
     #[inline]
     pub fn note_request(&mut self, id: RequestId, time: Timestamp, seed: Option<&KeySeed>) {
         if self.restores.is_closed() && self.level >= Level::V6 {
-            std::sync::Arc::make_mut(&mut self.restores).raise_fence();
+            std::sync::Arc::make_mut(&mut self.restores).raise_fence(self.level, time);
         }
         // The refusals that a restore keeps have no seed and a public client ID.
         if self.restores.is_closed()

@@ -302,6 +302,9 @@ impl Ledger {
             return false;
         }
         self.note_date_lead(transfer, context);
+        if outcome == Outcome::HoldNotOpen {
+            self.note_lost_void(transfer, context.caller);
+        }
         let mut dating = lasting;
         if dating == Dating::Undated && is_at_limit {
             // Only a transfer that is too old comes here. Its ID cannot be kept, so look-ups must

@@ -12,8 +12,9 @@ use mendlog_base::{Level, Position, Timestamp};
 use super::EntryContext;
 use crate::date_leads::TOLERATED_LEAD;
 use crate::holds::Hold;
+use crate::prepared::Kind;
 use crate::{
-    BankId, Caller, Ledger, Outcome, PreparedTransfer, Request, SetLimit, Step, Transfer,
+    BankId, Caller, GaveUp, Ledger, Outcome, PreparedTransfer, Request, SetLimit, Step, Transfer,
     TransferId, TransferKind,
 };
 
@@ -79,6 +80,38 @@ impl Ledger {
             && let Some(lead) = self.restores.leads.news(bank, date, at.time)
         {
             Arc::make_mut(&mut self.restores).leads.0.insert(bank, lead);
+        }
+    }
+
+    /// Applies a `GaveUp` control, which changes nothing unless it records a lead. A plan that logs one raises
+    /// the ledger to level 7 in its next batch.
+    pub(super) fn note_given_up(&mut self, entry: GaveUp, time: Timestamp) {
+        if entry.loss == GaveUp::DATE_LEAD && self.restores.is_closed() {
+            let leads = &mut Arc::make_mut(&mut self.restores).leads;
+            leads.add_planned(entry, time);
+        }
+    }
+
+    /// Remembers the hold of a void that found none open, if the last restore may have lost both.
+    #[cold]
+    pub(super) fn note_lost_void(&mut self, void: &PreparedTransfer, sender: Caller) {
+        let restores = &self.restores;
+        // While the ledger is closed, this is a refusal that the plan has kept.
+        let counts = void.kind == Kind::Void && restores.waits.is_some() && !restores.is_closed();
+        let Some(fence) = restores.fence.filter(|_| counts) else {
+            return;
+        };
+        let named_date = void.created_at().filter(|_| void.named_by_date());
+        let is_old = match void.id.date().or(named_date) {
+            Some(date) => Some(date) <= fence.opened_at,
+            // A linked one begins a cancellation.
+            None => !void.linked && !restores.is_marked(sender, &self.limits, fence.restored_at),
+        };
+        // Only those who share the hold's ID may use it up.
+        let shares_ids = |&it: &BankId| [Caller::Operator, Caller::Bank(it)].contains(&sender);
+        if is_old && let Some(bank) = self.bank_of(void.debit).filter(shares_ids) {
+            let voids = &mut Arc::make_mut(&mut self.restores).lost_voids;
+            voids.add(bank, fence.restored_at, void.hold);
         }
     }
 

@@ -25,6 +25,7 @@ mod contents;
 mod copy;
 mod entry;
 mod extent;
+mod fast_clocks;
 mod fence;
 mod follow;
 mod history;

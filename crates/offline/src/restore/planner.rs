@@ -4,12 +4,13 @@ use mendlog_base::{Hash, Head, Level, ReplicaId, ReplicaSet};
 use mendlog_checker::{Census, KeptLog, Loss, LossList, Token, Unknown};
 use mendlog_ledger::{Control, CursorLimits, GaveUp, IncarnationFlags, Operation, Restored};
 use mendlog_state::{Checkpoint, Entry};
-use mendlog_store::Batch;
+use mendlog_store::{Batch, LogBlock};
 use mendlog_vsr::Quorums;
 
 use super::chain::Chain;
 use super::choice::{Chooser, Chosen, Controls};
 use super::contents::Contents;
+use super::fast_clocks::FastClocks;
 use super::plan::Opening;
 use super::pool::{Pool, PooledDisk};
 use super::source::{Source, Sources};
@@ -111,21 +112,28 @@ impl Plan {
             follows: register::last_start(&pool.register),
             given_up_earlier: chosen.recorded.clone(),
         };
-        let mut report = plan.list_losses(pool, sources, settings, &chosen, walk)?;
+        let (mut report, mut clocks) = plan.list_losses(pool, sources, settings, &chosen, walk)?;
         revived::refuse(pool, walk, settings, &plan, &chosen, &report.census)?;
         let is_proven = settings.is_in_place && is_like_a_cold_start(&report);
         plan.level = migration::choose_level(&mut report, kept_level, is_proven);
+        // A ledger that was raised since its checkpoint may not have heard from a fast clock yet.
+        let base_level = level_at(pool, chosen.base, &chosen.controls, Head::GENESIS)?;
+        if !report.leaves_closed {
+            clocks = FastClocks::default();
+        } else if base_level < Level::V7 && !settings.is_rehearsal {
+            clocks.add_kept(walk, plan.chain.end())?;
+        }
         let (refused, shortfall) = match settings.forgets_refusals {
             true => (Vec::new(), None),
             false => refusals::cut_off(walk, &plan, &chosen)?,
         };
         report.cautions.extend(shortfall);
-        plan.add_entry(pool, settings, walk, &chosen, report, refused)?;
+        plan.add_entry(pool, settings, walk, &chosen, report, (refused, clocks))?;
         pool.source.expect_all_opened()?;
         Ok(plan)
     }
 
-    /// Makes the report, apart from its token.
+    /// Makes the report, apart from its token, and finds the fast clocks in the entries that are given up.
     fn list_losses(
         &self,
         pool: &Pool,
@@ -133,7 +141,7 @@ impl Plan {
         settings: &Settings,
         chosen: &Chosen,
         walk: Walk,
-    ) -> Result<Report, RestoreError> {
+    ) -> Result<(Report, FastClocks), RestoreError> {
         let sources = pool.for_checker();
         let blocks = chosen.rebuilt.iter().chain(self.new_blocks());
         let mut log = KeptLog {
@@ -187,8 +195,10 @@ impl Plan {
                 .map(|it| it.block().bytes().to_vec())
                 .collect(),
         };
+        let mut clocks = FastClocks::default();
         if !self.is_rehearsal {
-            let undone = undone::find(pool, self, chosen, &report.losses, walk.host)?;
+            let note_clocks = |block: &LogBlock| clocks.add(block);
+            let undone = undone::find(pool, self, chosen, &report.losses, walk.host, note_clocks)?;
             report.cautions.extend(undone);
             if report.may_lose_entries() && cautions::ends_in_a_load(pool, self)? {
                 report.cautions.push(Caution::InterruptedLoad);
@@ -197,7 +207,7 @@ impl Plan {
         report.leaves_closed = !(settings.is_in_place
             && is_like_a_cold_start(&report)
             && entry::is_open(pool, self.kept)?);
-        Ok(report)
+        Ok((report, clocks))
     }
 
     /// Works out the token, and from that the new incarnation and its `Restored` entry.
@@ -208,7 +218,7 @@ impl Plan {
         walk: Walk,
         chosen: &Chosen,
         mut report: Report,
-        refused: Vec<Entry>,
+        (refused, clocks): (Vec<Entry>, FastClocks),
     ) -> Result<(), RestoreError> {
         let kept = self.kept;
         let mut vouched_for = entry::vouched_for_earlier(pool, chosen, kept)?;
@@ -263,7 +273,11 @@ impl Plan {
         let surveys = pool.disks.iter().filter(|_| !self.has_archive);
         let salts = Vec::from_iter(surveys.filter_map(|it| it.survey.salt));
         let covered = (new, old, &report, &records, refused_at, salts, self.follows);
-        report.token = list.token(&borsh::to_vec(&covered)?);
+        let mut covered = borsh::to_vec(&covered)?;
+        for lead in clocks.leads() {
+            borsh::to_writer(&mut covered, &lead)?;
+        }
+        report.token = list.token(&covered);
 
         let mut controls = Vec::new();
         let undone = report.cautions.iter().filter_map(|it| match it {
@@ -283,6 +297,7 @@ impl Plan {
             }));
         }
         controls.extend(list.controls(report.token, self.level));
+        controls.extend(clocks.controls(report.token.0));
         self.opening = Some(Opening {
             flags,
             kept_level,

@@ -48,13 +48,15 @@ impl Found {
     }
 }
 
-/// A caution for each restriction that can be read in `losses`, which are those of `plan`.
+/// A caution for each restriction that can be read in `losses`, which are those of `plan`. It shows each block
+/// that it reads to `also_visit`.
 pub(super) fn find(
     pool: &Pool,
     plan: &Plan,
     chosen: &Chosen,
     losses: &[Loss],
     host: &dyn Host,
+    mut also_visit: impl FnMut(&LogBlock),
 ) -> Result<Vec<Caution>, RestoreError> {
     // Whoever opened the chosen log was asked about what its own plan gave up. The cut may be before
     // that plan's entry, where the ledger was open for another reason.
@@ -92,6 +94,7 @@ pub(super) fn find(
         };
         let visit = |block: &LogBlock| {
             found.add(block, &rewritten);
+            also_visit(block);
             // Most sources hold a part of the same stretch, which need not be read again.
             let here = (block.index() + 1, block.block().hash());
             if unread.get(&here).is_some_and(|&it| it >= first) {

@@ -121,6 +121,10 @@ struct Money {
     closed: bool,
     /// The last incarnation that a plan left closed, and each later one.
     since_loss: Vec<u64>,
+    /// When the first of those was opened, if that was at level 7.
+    opened_at: Option<Timestamp>,
+    /// The holds whose voids came again after a restore and found nothing, each with its debited bank.
+    lost_voids: BTreeSet<(BankId, TransferId)>,
     scheme: SchemeModel,
     /// The name of each store that the log records, and whether it is in use.
     stores: Vec<(StoreName, bool)>,
@@ -656,6 +660,13 @@ impl Model {
                     .iter_mut()
                     .filter(|outcome| **outcome == Outcome::Accepted);
                 undone.for_each(|outcome| *outcome = Outcome::ChainFailed);
+            }
+            for (nth, operation) in (start..).zip(chain) {
+                if let (&Operation::Transfer(void), Outcome::HoldNotOpen, None) =
+                    (operation, outcomes[nth], withheld[nth])
+                {
+                    self.money.note_lost_void(caller, void);
+                }
             }
         }
         self.old_ids.has_checked_early |= operations[0].raises_level() >= Some(Level::V6)

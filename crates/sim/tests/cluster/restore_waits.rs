@@ -373,22 +373,86 @@ fn known_bug_k30_a_clock_that_first_runs_fast_in_the_lost_entries_gets_a_retry_p
     assert_ne!(answer, PAID, "a retry that seems new was not stopped");
 }
 
+/// Bug K30.
 #[test]
-#[should_panic(expected = "a retry that seems new was not stopped")]
-fn known_bug_k30_a_clock_that_ran_fast_only_below_level_7_gets_a_retry_past_the_fence() {
+fn a_clock_that_ran_fast_only_below_level_7_gets_no_retry_past_the_fence() {
     let mut cluster = before_the_raise(mendlog_sim::Setup {
         buckets: 1,
         ..mendlog_sim::Setup::of(6)
     });
     cluster.world.stops_at_fence = true;
+    cluster.commit_all([Operation::Account(Account {
+        bank: BankId(2),
+        ..account(20)
+    })]);
     let [earlier, queued] = [2, 9].map(|to| ahead(&mut cluster, transfer(1, to, 5), seconds(20)));
     assert_eq!(send(&mut cluster, PAYER, &[earlier]), PAID);
     cut_off_from_archive(cluster.assert_archived(), ALL);
     let refusal = send(&mut cluster, PAYER, &[queued]);
     assert_eq!(refusal, Ok(Outcome::AccountNotFound));
     restore(&mut cluster, &to(Target::End), &[]);
+    assert_eq!(pay_new(&mut cluster, PAYEE), PAID);
     cluster.commit_all([Operation::Account(account(9))]);
 
     let answer = send(cluster.run_for(seconds(20)), PAYER, &[queued]);
-    assert_ne!(answer, PAID, "a retry that seems new was not stopped");
+    assert_eq!(answer, Err(PAYER));
+    assert_eq!(pay_new(cluster.run_for(seconds(20)), PAYER), PAID);
+    cluster.assert_guarantees_hold();
+}
+
+/// Bug K30.
+#[test]
+fn a_clock_that_first_runs_fast_in_the_entries_that_are_cut_off_gets_no_retry_past_the_fence() {
+    for sender in [PAYER, OPERATOR] {
+        let mut cluster = two_banks();
+        let kept = cluster.commit(transfer(1, 2, 1)).position;
+        let failed = ahead(&mut cluster, hold(1, 20, 5, 600), seconds(20));
+        let voiding = void(&mut cluster, failed);
+        for transfer in [failed, voiding] {
+            assert_eq!(send(&mut cluster, sender, &[transfer]), PAID);
+        }
+        restore(cluster.assert_archived(), &to(Target::Position(kept)), &[]);
+
+        cluster.run_for(seconds(20));
+        for sender in [PAYER, OPERATOR] {
+            assert_eq!(send(&mut cluster, sender, &[failed]), Err(PAYER));
+        }
+        cluster.assert_guarantees_hold();
+    }
+}
+
+/// Bug S721.
+#[test]
+fn a_lost_hold_is_refused_once_its_bank_or_the_operator_has_sent_its_void_again() {
+    let not_open = Ok(Outcome::HoldNotOpen);
+    for (placer, voider, answer) in [
+        (OPERATOR, PAYER, not_open),
+        (PAYER, OPERATOR, not_open),
+        (OPERATOR, PAYEE, PAID),
+    ] {
+        let mut cluster = two_banks();
+        let kept = cluster.commit(transfer(1, 2, 1)).position;
+        let [lost, other] = [(); 2].map(|()| dated(&mut cluster, hold(1, 20, 5, 600)));
+        let voiding = void(&mut cluster, lost);
+        assert_eq!(send(&mut cluster, placer, &[lost, other]), PAID);
+        assert_eq!(send(&mut cluster, voider, &[voiding]), PAID);
+        restore(cluster.assert_archived(), &to(Target::Position(kept)), &[]);
+
+        assert_eq!(send(&mut cluster, voider, &[voiding]), not_open);
+        let new_void = void(&mut cluster, other);
+        assert_eq!(send(&mut cluster, voider, &[new_void]), not_open);
+
+        // The ledger still knows of it after a checkpoint and another restore.
+        let checkpoint = cluster.status(B).checkpoint;
+        while cluster.status(B).checkpoint == checkpoint {
+            assert_eq!(pay_new(&mut cluster, PAYER), PAID);
+        }
+        cluster.reboot(ALL).assert_converges();
+        restore_all(&mut cluster);
+        mark_itself(&mut cluster, PAYER);
+        mark_itself(&mut cluster, OPERATOR);
+        assert_eq!(send(&mut cluster, placer, &[lost]), answer);
+        assert_eq!(send(&mut cluster, placer, &[other]), PAID);
+        cluster.assert_guarantees_hold();
+    }
 }

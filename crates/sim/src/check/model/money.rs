@@ -8,7 +8,7 @@ use mendlog_ledger::{
     BankStatus, Caller, Control, Currency, Limit, Outcome, StoreName, Transfer, TransferKind,
 };
 
-use super::{BANK_RANGE, Money, deadline_of, hold_name, moves_money, owns};
+use super::{BANK_RANGE, Money, bank_of, date_in, deadline_of, hold_name, moves_money, owns};
 
 impl Money {
     pub(super) fn open(&mut self, caller: Caller, account: Account) -> Outcome {
@@ -178,7 +178,12 @@ impl Money {
             Control::GaveUp(_) => {
                 assert!(self.level >= Level::V4, "{control:?} was logged too soon")
             }
-            Control::Open { incarnation } if incarnation == self.incarnation => self.closed = false,
+            Control::Open { incarnation } if incarnation == self.incarnation => {
+                if self.closed && self.since_loss.first() == Some(&incarnation) {
+                    self.opened_at = Some(time).filter(|_| self.level >= Level::V7);
+                }
+                self.closed = false;
+            }
             Control::SetAccess { .. }
             | Control::RequireApproval { .. }
             | Control::WithdrawProposal(_)
@@ -312,6 +317,22 @@ impl Money {
         let total_reached =
             self.holds_of(None) + kept_for_others >= self.limit(None, Limit::TotalOpenHolds);
         has_reached(Limit::OpenHolds) || has_reached(Limit::ReservedHolds) && total_reached
+    }
+
+    /// Remembers the hold of a void that found none, if the void may be from before the last restore.
+    pub(super) fn note_lost_void(&mut self, caller: Caller, void: Transfer) {
+        let (TransferKind::Void { hold, .. }, Some(opened_at)) = (void.kind, self.opened_at) else {
+            return;
+        };
+        let mark = self.setting(bank_of(caller), Limit::Reconciled);
+        let is_old = match date_in(void.id).or(void.created_at.filter(|_| void.named_by_date)) {
+            Some(date) => date <= opened_at,
+            None => !void.linked && !mark.is_some_and(|it| self.since_loss.contains(&it)),
+        };
+        let debit = self.accounts[&void.debit];
+        if is_old && owns(caller, debit) {
+            self.lost_voids.insert((debit.account.bank, hold));
+        }
     }
 
     /// Gives a sweep the amount that it comes to now. If that is nothing, it is tried with 1, and refused.
@@ -490,6 +511,10 @@ impl Money {
                 debit.account.currency != credit.account.currency,
             ),
             (Outcome::HoldNotOpen, closes.is_some() && hold.is_none()),
+            (
+                Outcome::HoldNotOpen,
+                is_hold && self.lost_voids.contains(&(debit.account.bank, transfer.id)),
+            ),
             (Outcome::NotPermitted, closes_firm && !owns(caller, credit)),
             (Outcome::HoldMismatch, closes_firm && lacks_reason),
             (Outcome::HoldMismatch, hold.is_some_and(|hold| !fits(hold))),
