@@ -36,6 +36,7 @@ use mendlog_replica_api::context::Context;
 use mendlog_replica_api::message::{Body, ClockSample, Ping};
 use mendlog_replica_api::{ClockBounds, Now, PeerClockStatus};
 
+use crate::link_queue::LinkQueue;
 pub use arrival::Arrival;
 
 const REPLICAS: usize = ReplicaId::LIMIT as usize;
@@ -86,6 +87,7 @@ pub struct Clocks {
     /// The latest time that some replica has served at, or that the operator has accepted.
     accepted: Timestamp,
     peers: [PeerClock; REPLICAS],
+    link_queue: LinkQueue,
 }
 
 /// The last few readings of a peer's clock. A message can be delayed by any amount, so each reading
@@ -132,6 +134,7 @@ impl Clocks {
             memory: recalled.memory.filter(|_| !recalled.is_alone),
             accepted: recalled.noted,
             peers: Default::default(),
+            link_queue: LinkQueue::default(),
         }
     }
 
@@ -351,7 +354,13 @@ impl Clocks {
                 round_trip,
                 offset,
             });
+            self.link_queue.on_round_trip(cx, from, round_trip);
         }
+    }
+
+    /// How long this replica's link makes a message wait, by the last readings' round trips.
+    pub fn link_delay(&self, cx: &Context) -> Duration {
+        self.link_queue.delay(cx)
     }
 
     /// For each peer that has echoed a ping, the last measured round trip, and the offset of the

@@ -8,6 +8,7 @@ pub mod fitness;
 pub mod founder;
 pub mod gossip;
 pub mod health;
+mod link_queue;
 pub mod placement;
 mod pull_rate;
 mod recent_rate;

@@ -58,6 +58,9 @@ pub enum Call {
     /// committed, but this replica may be behind the primary. See
     /// [`StateMachine::read_tail`](mendlog_state::StateMachine::read_tail).
     Tail(Option<Position>),
+    /// Asks how long this replica's link makes a message wait, and measures that again for the next
+    /// such call.
+    LinkDelay,
     /// Hashes this replica's state, so that it can be compared with another's.
     StateHash,
     /// Verifies every block on this replica's disk now, and repairs the damaged ones.
@@ -90,6 +93,8 @@ pub enum Reply {
     /// The next entries, or `None` if none were applied before the wait ended, normally after a
     /// second.
     Tail(Option<TailChunk>),
+    /// The answer to [`Call::LinkDelay`]. It is zero on a standby, for which no payment waits.
+    LinkDelay(std::time::Duration),
     /// The hash of the state after the entry at this position.
     StateHash(Position, Hash),
     /// What a scrub found.

@@ -452,6 +452,23 @@ pub const FEED_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(4);
 /// rounds of waking the feeds. Timer granularity adds up to a millisecond.
 pub const FEED_TICK: Duration = Duration::from_millis(3);
 
+/// A page whose first entry is this much older than the log's last is catching up, and may have to
+/// wait for room on the link. A follower that keeps up is never this late.
+pub const FEED_LEVEL_AGE: Duration = Duration::from_millis(250);
+
+/// Such pages may save up their rate for this long. It covers a late timer.
+pub const PACED_BURST: Duration = Duration::from_millis(4);
+
+/// When the link is too narrow for its feeds, the largest are sent elsewhere until they make up 1/N
+/// of the feeds' bytes, where N is this value.
+pub const MOVED_FEEDS_DIVISOR: u64 = 4;
+
+/// The most feeds that are sent elsewhere at once. Each costs another replica a handshake.
+pub const MAX_MOVED_FEEDS: usize = 8;
+
+/// A feed that comes back within this time is not sent away again. It has nowhere better to go.
+pub const MOVED_FEED_MEMORY: Duration = Duration::from_secs(10);
+
 /// How many pages a client thread sends before it looks for calls and replies again.
 pub const PAGES_PER_TURN: usize = 4;
 
@@ -692,8 +709,9 @@ pub const FEED_MAX_SLOWDOWN: f64 = 2.0;
 /// not make the log busy.
 pub const FEED_RATE_PERIOD: Duration = Duration::from_millis(200);
 
-/// The backlog of old entries is freed once no follower has had any loaded for this long.
+/// The backlog of old entries is freed once no follower has wanted it for this long.
 pub const BACKLOG_KEPT_TIME: Duration = Duration::from_secs(5);
 
-/// The longest that a follower waits for its next entry to be loaded into the backlog.
-pub const BACKLOG_MAX_WAIT: Duration = Duration::from_secs(1);
+/// A follower that has waited this long for the backlog gets an empty page, and then waits again.
+/// Clients suspect a replica that is silent for 500 ms.
+pub const BACKLOG_MAX_WAIT: Duration = Duration::from_millis(400);

@@ -70,10 +70,16 @@ impl Recipients {
     }
 }
 
-/// The recipients of the last two segments that were read from the disk for all banks at once. A
+/// The recipients of the last few segments that were read from the disk for all banks at once. A
 /// segment is read in many chunks, and each would otherwise read its whole bank index.
 #[derive(Default)]
-pub(crate) struct RecipientsCache(Mutex<Vec<(Position, Arc<Vec<Recipients>>)>>);
+pub(crate) struct RecipientsCache(Mutex<Vec<(Position, Arc<CacheSlot>)>>);
+
+type CacheSlot = Mutex<Option<Arc<Vec<Recipients>>>>;
+
+/// How many segments a [`RecipientsCache`] holds, at 4 MB each. Every group of followers that is
+/// catching up needs its own, or each chunk would cost a whole segment's index.
+const CACHED_SEGMENTS: usize = 8;
 
 impl RecipientsCache {
     /// Returns the recipients in the segment that starts after `start`, which `read` can fetch.
@@ -82,13 +88,20 @@ impl RecipientsCache {
         start: Position,
         read: impl FnOnce() -> Result<Vec<Recipients>, Damage>,
     ) -> Result<Arc<Vec<Recipients>>, Damage> {
-        if let Some((_, known)) = self.0.lock().iter().find(|it| it.0 == start) {
-            return Ok(known.clone());
-        }
-        let recipients = Arc::new(read()?);
-        let mut cached = self.0.lock();
-        cached.insert(0, (start, recipients.clone()));
-        cached.truncate(2);
+        let slot = {
+            let mut cached = self.0.lock();
+            let known = cached.iter().position(|it| it.0 == start);
+            let slot = known.map(|nth| cached.remove(nth).1).unwrap_or_default();
+            cached.insert(0, (start, slot.clone()));
+            cached.truncate(CACHED_SEGMENTS);
+            slot
+        };
+        // Jobs that need the same segment wait for one read of it.
+        let mut slot = slot.lock();
+        let recipients = match &*slot {
+            Some(known) => known.clone(),
+            None => slot.insert(Arc::new(read()?)).clone(),
+        };
         Ok(recipients)
     }
 }

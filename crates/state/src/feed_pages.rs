@@ -98,23 +98,40 @@ pub(crate) fn whole_page(
             through: after,
         });
     }
+    let mut entries = Vec::with_capacity(limit.min((reader.position - after) as usize));
+    let through = visit_page(reader, after, limit, |entry| entries.push(entry))?;
+    Ok(Page { entries, through })
+}
+
+/// Calls `visit` with each entry of a [`whole_page`], of which there must be one. Returns the last
+/// position.
+#[inline]
+pub(crate) fn visit_page(
+    reader: &LogReader,
+    after: Position,
+    limit: usize,
+    mut visit: impl FnMut(Entry),
+) -> Result<Position, Damage> {
     let mut stretch = reader.stretch(after + 1, limit as u64)?;
     let blocks = reader.stretch_blocks(&mut stretch, STEP_BLOCKS)?;
     let records = reader.records(stretch)?;
-    let mut entries = Vec::with_capacity(records.len());
-    visit_whole(&blocks, |payload, attachment| {
-        if let Some(record) = records
-            .get(entries.len())
-            .filter(|_| payload.position > after)
-        {
-            entries.push(Entry::whole(payload, attachment, record.outcome()));
-        }
-    });
-    reader.fill_sweeps(&mut entries)?;
-    Ok(Page {
-        through: after + entries.len() as u64,
-        entries,
-    })
+    let mut count = 0;
+    let mut filled = Ok(());
+    visit_whole(
+        &blocks,
+        #[inline(always)]
+        |payload, attachment| {
+            if let Some(record) = records.get(count).filter(|_| payload.position > after) {
+                let mut entry = Entry::whole(payload, attachment, record.outcome());
+                if filled.is_ok() && entry.swept_amount().is_some() {
+                    filled = reader.fill_sweeps(std::slice::from_mut(&mut entry));
+                }
+                visit(entry);
+                count += 1;
+            }
+        },
+    );
+    filled.map(|()| after + count as u64)
 }
 
 /// Reads up to `limit` entries of one bank's feed. It searches at most `limit` segments, so that a

@@ -106,6 +106,17 @@ impl Replica {
                     call,
                 );
             }
+            Call::LinkDelay => {
+                let mut delay = std::time::Duration::ZERO;
+                if self.cx.is_voter() {
+                    let clocks = self.support.cluster.clocks();
+                    delay = clocks.link_delay(&self.cx);
+                    let probe = clocks.message(&self.cx, true);
+                    self.cx.broadcast(self.cx.peers(), probe);
+                }
+                let reply = Ok(Reply::LinkDelay(delay));
+                self.cx.effects.push(Effect::Reply(token, reply));
+            }
             Call::StateHash => self.support.apply.request_hash(token),
             Call::EndWait(decision) => {
                 let was_waiting = self.end_wait(&decision);

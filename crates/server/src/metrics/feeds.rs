@@ -60,6 +60,7 @@ impl Default for FeedMetrics {
                 cut_offs.get_or_create_owned(&[("reason", refusal.reason())]);
             }
         }
+        cut_offs.get_or_create_owned(&[("reason", Self::LINK_FULL)]);
         let by_source = ["tail", "history", "backlog"].map(|source| {
             let label = [("source", source)];
             (
@@ -82,6 +83,9 @@ impl Default for FeedMetrics {
 }
 
 impl FeedMetrics {
+    /// The reason for ending a feed that this replica's link has no room for.
+    pub const LINK_FULL: &str = "link_full";
+
     /// Counts a page that is about to be sent. `previous` is the source of the same feed's previous
     /// page.
     pub fn sent(&self, page: PageSummary, source: PageSource, previous: PageSource) {
@@ -103,8 +107,7 @@ impl FeedMetrics {
     }
 
     /// Counts and logs a feed that is being ended with an error.
-    pub fn cut_off(&self, caller: Caller, refusal: Rejection) {
-        let reason = refusal.reason();
+    pub fn cut_off(&self, caller: Caller, reason: &'static str) {
         self.cut_offs.get_or_create(&[("reason", reason)]).inc();
         if let Some(LogPermit { skipped }) = self.log_limiter.lock().admit(reason, Instant::now()) {
             let bank = if let Caller::Bank(bank) = caller {

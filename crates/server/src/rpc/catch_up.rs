@@ -1,20 +1,22 @@
 //! Fills the [`Backlog`] for followers that are behind the tail.
 //!
 //! A follower has a chunk loaded if that is cheaper than reading through the bank index: when many
-//! banks are near the same place, or when its own feed is dense. One task loads the chunks, in the
-//! order in which they are asked for. [`LoadPace`] decides how long it rests between them.
+//! banks are near the same place, or when its own feed is dense. One task loads the chunks, as the
+//! [`LoadQueue`] decides.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use mendlog_base::Position;
 use mendlog_ledger::Caller;
 use mendlog_replica::{Call, Reply};
-use mendlog_state::feed::{Backlog, Cursor, LoadPace};
+use mendlog_state::feed::{Backlog, Cursor, LoadQueue};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::CallerContext;
 use super::dispatch::Dispatcher;
@@ -25,7 +27,16 @@ pub struct CatchUp {
     pub backlog: RwLock<Backlog>,
     /// Where each such feed last was, and when.
     behind: Mutex<HashMap<Caller, (Position, Instant)>>,
-    requests: mpsc::UnboundedSender<(Position, oneshot::Sender<()>)>,
+    wants: mpsc::UnboundedSender<Want>,
+}
+
+/// A follower's need for the entries after a position.
+struct Want {
+    feed: Caller,
+    after: Position,
+    tail_start: Position,
+    /// Dropped when the backlog has them or cannot get them, if it lacks them now.
+    waiter: Option<oneshot::Sender<()>>,
 }
 
 impl CatchUp {
@@ -35,53 +46,48 @@ impl CatchUp {
         caller: CallerContext,
         runtime: &runtime::Handle,
     ) -> Arc<Self> {
-        let (requests, mut queue) = mpsc::unbounded_channel();
+        let (wants, mut wanted) = mpsc::unbounded_channel();
         let catch_up = Arc::new(Self {
             backlog: RwLock::default(),
             behind: Mutex::default(),
-            requests,
+            wants,
         });
         let shared = catch_up.clone();
         runtime.spawn(async move {
-            let mut rest_until = Instant::now();
-            let mut pace = LoadPace::default();
-            loop {
-                match timeout(BACKLOG_KEPT_TIME, queue.recv()).await {
-                    Ok(Some((after, done))) => {
-                        while !done.is_closed()
-                            && shared
-                                .load(after, &mut pace, &mut rest_until, &dispatcher, &caller)
-                                .await
-                        {}
-                        done.send(()).ok();
-                    }
-                    Ok(None) => return,
-                    Err(_) => {
-                        let unused = std::mem::take(&mut *shared.backlog.write());
-                        drop(unused);
-                    }
-                }
+            while let Some(first) = wanted.recv().await {
+                shared.load(first, &mut wanted, &dispatcher, &caller).await;
+                let unused = std::mem::take(&mut *shared.backlog.write());
+                drop(unused);
             }
         });
         catch_up
     }
 
-    /// Records that `cursor` is behind the tail. If the backlog lacks its next entry and that is worth
-    /// loading, waits until the backlog has it or the load has failed.
-    pub async fn prepare(&self, cursor: &Cursor) {
+    /// Records that `cursor` is behind the tail, which begins after `tail_start`. If the backlog lacks
+    /// its next entry and that is worth loading, waits until the backlog has it or the load has failed.
+    /// Returns false if neither has happened after [`BACKLOG_MAX_WAIT`].
+    pub async fn prepare(&self, cursor: &Cursor, tail_start: Position) -> bool {
         let after = cursor.position();
         let now = Instant::now();
         self.behind.lock().insert(cursor.feed(), (after, now));
         // The operator's feed is read a block at a time anyway.
         let is_dense = cursor.is_dense() && cursor.feed() != Caller::Operator;
-        let is_missing = self.backlog.read().missing(after).is_some();
-        if !is_missing || !(is_dense || self.has_group(after, now)) {
-            return;
+        if !(is_dense || self.has_group(after, now)) {
+            return true;
         }
-        let (done, loaded) = oneshot::channel();
-        self.requests.send((after, done)).ok();
-        // If loads fail slowly, the follower reads through the bank index, which reports the reason.
-        timeout(BACKLOG_MAX_WAIT, loaded).await.ok();
+        let missing = self.backlog.read().missing(after);
+        let (waiter, loaded) = missing.map(|_| oneshot::channel()).unzip();
+        let want = Want {
+            feed: cursor.feed(),
+            after,
+            tail_start,
+            waiter,
+        };
+        self.wants.send(want).ok();
+        match loaded {
+            Some(loaded) => timeout(BACKLOG_MAX_WAIT, loaded).await.is_ok(),
+            None => true,
+        }
     }
 
     /// Whether enough feeds are near `after` to share what is loaded there.
@@ -93,33 +99,48 @@ impl CatchUp {
         near.take(SCAN_MIN_GROUP_BANKS).count() == SCAN_MIN_GROUP_BANKS
     }
 
-    /// Loads the next chunk that a follower at `after` needs. False if it needs none, or that failed.
+    /// Loads chunks until no follower has wanted any for [`BACKLOG_KEPT_TIME`].
     async fn load(
         &self,
-        after: Position,
-        pace: &mut LoadPace,
-        rest_until: &mut Instant,
+        first: Want,
+        wanted: &mut mpsc::UnboundedReceiver<Want>,
         dispatcher: &Dispatcher,
         caller: &CallerContext,
-    ) -> bool {
-        let Some(start) = self.backlog.read().missing(after) else {
-            return false;
+    ) {
+        let read = async |start| {
+            let began = Instant::now();
+            let chunk = match dispatcher.call(caller, Call::Tail(Some(start))).await {
+                Ok(Reply::Tail(chunk)) => chunk,
+                _ => None,
+            };
+            let chunk = chunk.filter(|it| it.after() == start && it.through() > start);
+            (start, chunk, began.elapsed())
         };
-        // Even a sleep that is already over waits for the timer's next tick.
-        if Instant::now() < *rest_until {
-            sleep_until(*rest_until).await;
+        let mut queue = LoadQueue::default();
+        let mut loads = FuturesUnordered::new();
+        let mut wants = vec![first];
+        let mut tail_start = Position(0);
+        let mut rest_until = Instant::now();
+        loop {
+            for want in wants.drain(..) {
+                tail_start = want.tail_start;
+                queue.want(want.feed, want.after, want.waiter);
+            }
+            queue.settle(&self.backlog.read(), oneshot::Sender::is_closed);
+            let rests = Instant::now() < rest_until;
+            while !rests && let Some(start) = queue.next(&self.backlog.read(), tail_start) {
+                loads.push(read(start));
+            }
+            tokio::select! {
+                Some((start, chunk, worked)) = loads.next() => {
+                    rest_until = Instant::now() + queue.finish(start, chunk.as_ref(), worked);
+                    let evicted = chunk.map(|chunk| self.backlog.write().insert(chunk));
+                    drop(evicted);
+                }
+                1.. = wanted.recv_many(&mut wants, usize::MAX) => {}
+                () = sleep_until(rest_until), if rests => {}
+                () = sleep(BACKLOG_KEPT_TIME) => return,
+            }
         }
-        let began = Instant::now();
-        let reply = dispatcher.call(caller, Call::Tail(Some(start))).await;
-        let worked = began.elapsed();
-        let Ok(Reply::Tail(Some(chunk))) = reply else {
-            *rest_until = Instant::now() + worked;
-            return false;
-        };
-        *rest_until = Instant::now() + pace.rest_after(&chunk, worked);
-        let is_progress = chunk.after() == start && chunk.through() > start;
-        let evicted = self.backlog.write().insert(chunk);
-        drop(evicted);
-        is_progress
     }
 }

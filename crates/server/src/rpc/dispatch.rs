@@ -374,6 +374,7 @@ fn kind_and_size(call: &Call, quota: &MemoryQuota) -> (CallKind, usize) {
         }
         // All of a replica's followers share these entries, which have a bound of their own.
         Call::Tail(_) => (CallKind::Feed, 0),
+        Call::LinkDelay => (CallKind::Feed, 0),
         Call::StateHash
         | Call::Scrub
         | Call::EndWait(_)

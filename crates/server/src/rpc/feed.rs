@@ -21,15 +21,16 @@ use mendlog_state::{Answer, Found, Query};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::dispatch::Dispatcher;
+use super::link_pacer::PacedPage;
 use super::offload_thread::OffloadThread;
 use super::page_pacer::PagePacer;
-use super::subscribers::{Subscribers, Subscription};
+use super::subscribers::{CutOff, Subscribers, Subscription};
 use super::{CallerContext, decode, encode, reads};
 use crate::config::{
     FEED_OVERLOAD_PAUSE, FEED_OVERLOAD_TIMEOUT, MAX_BANK_SUBSCRIPTIONS, OFFLOAD_PAGE_ENTRIES,
     PAGE_WAIT,
 };
-use crate::metrics::PageSource;
+use crate::metrics::{FeedMetrics, PageSource};
 use crate::quota::Reservation;
 
 /// A page's response, with what is known of it.
@@ -181,7 +182,9 @@ impl Feed {
         stream::try_unfold(self, |mut feed| async {
             feed.prepare().await?;
             while !feed.cursor.is_finished() {
+                let after = feed.cursor.position();
                 let page = feed.next_checked_page().await?;
+                feed.wait_for_link(&page, after).await;
                 // Send an empty page only for a bank's feed, where it reports progress past other
                 // banks' entries. The operator's feed has an entry at every position, so its empty
                 // pages report nothing.
@@ -221,13 +224,41 @@ impl Feed {
     }
 
     async fn next_checked_page(&mut self) -> Result<EncodedPage, ConnectError> {
-        let page = self.next_page().await.map_err(|refusal| {
+        let page = self.next_page().await.map_err(|cut_off| {
+            let (reason, error) = match cut_off {
+                CutOff::Rejected(refusal) => (refusal.reason(), encode::refusal(refusal)),
+                CutOff::LinkFull => (
+                    FeedMetrics::LINK_FULL,
+                    ConnectError::unavailable(
+                        "this replica has too little room for the feed, so continue at another",
+                    ),
+                ),
+            };
             let metrics = &self.subscribers.metrics.feeds;
-            metrics.cut_off(self.caller_context.caller, refusal);
-            encode::refusal(refusal)
+            metrics.cut_off(self.caller_context.caller, reason);
+            error
         })?;
         self.check_start(self.cursor.opened_at())?;
         Ok(page)
+    }
+
+    /// Waits until the link has room for `page`, which follows position `after`, unless the feed is
+    /// level with the log.
+    async fn wait_for_link(&self, page: &EncodedPage, after: Position) {
+        let bytes = page.bytes.len();
+        let subscription = self.subscription.as_ref();
+        let is_level = subscription.is_some_and(|it| it.count(page.summary, bytes));
+        let link_pacer = &self.subscribers.link_pacer;
+        if is_level || page.summary.entries == 0 {
+            return link_pacer.count(bytes);
+        }
+        let page = PacedPage {
+            feed: self.cursor.feed(),
+            bytes,
+            positions: page.summary.through - after,
+            is_followed: subscription.is_some(),
+        };
+        link_pacer.wait(page).await;
     }
 
     fn format(&self) -> PageFormat {
@@ -324,7 +355,7 @@ impl Feed {
         Ok(())
     }
 
-    async fn next_page(&mut self) -> Result<EncodedPage, Rejection> {
+    async fn next_page(&mut self) -> Result<EncodedPage, CutOff> {
         self.charge = None;
         match &mut self.subscription {
             Some(subscription) if self.cursor.is_caught_up() => subscription.wait().await?,
@@ -339,7 +370,7 @@ impl Feed {
                     self.cursor.shrink_pages();
                     sleep(FEED_OVERLOAD_PAUSE).await;
                 }
-                result => return result,
+                result => return Ok(result?),
             }
         }
     }
@@ -378,8 +409,15 @@ impl Feed {
         if let Some(page) = format.encode(|encoder| subscription.read(cursor, encoder)) {
             return Some((page, PageSource::Tail));
         }
-        let log_end = subscription.prepare_backlog(cursor).await?;
-        let page = format.encode(|encoder| subscription.read_backlog(cursor, log_end, encoder))?;
+        let is_ready = subscription.prepare_backlog(cursor).await;
+        let page = match is_ready {
+            true => format.encode(|encoder| subscription.read_backlog(cursor, encoder))?,
+            // Reading through the bank index instead would take the cores that the loader is short of.
+            false => format.encode_page(&Page {
+                entries: Vec::new(),
+                through: cursor.position(),
+            }),
+        };
         Some((page, PageSource::Backlog))
     }
 

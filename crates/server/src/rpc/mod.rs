@@ -30,6 +30,7 @@ mod health;
 mod http;
 mod http2;
 mod ledger;
+mod link_pacer;
 mod log_search;
 mod members;
 mod metered;

@@ -5,26 +5,37 @@
 //! feeds that have entries among them, paced by the [`WakeQueue`]. The task never waits for a
 //! subscriber or buffers anything for one: each reads its own pages from the tail. With no
 //! subscribers the task sleeps, and the tail is freed.
+//!
+//! Another task watches the replica's link while feeds are busy. It sets the [`LinkPacer`]'s rate,
+//! and sends feeds to other replicas if the link has no room for them.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use mendlog_base::Position;
 use mendlog_ledger::{Caller, Holder, Restores};
 use mendlog_replica::{Call, Rejection, Reply};
 use mendlog_state::Query;
-use mendlog_state::feed::{Cursor, PageEncoder, PageSummary, Tail, TailChunk};
+use mendlog_state::feed::{
+    Cursor, LinkPeriod, LinkShare, PageEncoder, PageSummary, Tail, TailChunk,
+};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::CallerContext;
-use crate::config::{FEED_HEALTH_CHECK_PERIOD, MAX_BANK_SUBSCRIPTIONS, TAIL_RETRY_PAUSE};
+use crate::config::{
+    FEED_HEALTH_CHECK_PERIOD, FEED_LEVEL_AGE, MAX_BANK_SUBSCRIPTIONS, MAX_MOVED_FEEDS,
+    MOVED_FEED_MEMORY, MOVED_FEEDS_DIVISOR, TAIL_RETRY_PAUSE,
+};
 
 use super::catch_up::CatchUp;
 use super::dispatch::Dispatcher;
+use super::link_pacer::LinkPacer;
 use super::shared_scan::SharedScan;
 use super::wake_queue::WakeQueue;
 use crate::metrics::{Metrics, QueueName};
@@ -34,12 +45,29 @@ use crate::metrics::{Metrics, QueueName};
 /// start of the in-memory tail.
 const MAX_UNSEEN_POSITIONS: u64 = Tail::CAPACITY as u64 / 2;
 
+/// Why a feed must continue at another replica.
+#[derive(Clone, Copy)]
+pub enum CutOff {
+    /// The replica has refused a read.
+    Rejected(Rejection),
+    /// The replica's link has too little room.
+    LinkFull,
+}
+
+impl From<Rejection> for CutOff {
+    fn from(rejection: Rejection) -> Self {
+        Self::Rejected(rejection)
+    }
+}
+
 /// The shared state of all subscribers on one replica.
 pub struct Subscribers {
     /// The metrics in which feeds, their pages and the tail's size are recorded.
     pub metrics: Arc<Metrics>,
     /// Synchronizes the feeds that are reading the stored log to catch up.
     pub shared_scan: SharedScan,
+    /// Paces the feeds that are behind, whether or not they follow the log.
+    pub link_pacer: LinkPacer,
     /// The ledger's past restores, against which feeds' cursors are checked. They are read from the
     /// replica only once, because a restore is done offline and so cannot happen while this process
     /// runs.
@@ -57,13 +85,17 @@ struct Feeds {
     /// For each bank, a semaphore that limits how many subscriptions the bank may have open. The
     /// operator's subscriptions to a bank's feed do not count.
     permits: HashMap<Holder, Arc<Semaphore>>,
+    /// When each feed was last sent away for lack of room on the link.
+    moved_at: HashMap<Caller, Instant>,
 }
 
 /// A feed (one bank's, or the whole log) that has at least one subscriber.
 struct FollowedFeed {
     /// Wakes the feed's subscribers each time a value is sent. The value is `None` for a normal
-    /// wake-up, and a rejection when the subscribers must move to another replica.
-    signal: watch::Sender<Option<Rejection>>,
+    /// wake-up, and a reason when the subscribers must move to another replica.
+    signal: watch::Sender<Option<CutOff>>,
+    /// The bytes that its subscribers have been sent, which are halved at each health check.
+    sent: Arc<AtomicU64>,
     /// The last position in the in-memory tail when this feed was last put in the wake queue.
     queued_at: Position,
     /// Whether this feed has been created or queued for a wake-up since the last health check, or
@@ -76,7 +108,8 @@ struct FollowedFeed {
 /// One subscriber's access to the tail and to its feed's wake-ups.
 pub struct Subscription {
     subscribers: Arc<Subscribers>,
-    signal: watch::Receiver<Option<Rejection>>,
+    signal: watch::Receiver<Option<CutOff>>,
+    sent: Arc<AtomicU64>,
     _permit: Option<OwnedSemaphorePermit>,
 }
 
@@ -94,6 +127,7 @@ impl Subscribers {
         };
         let subscribers = Arc::new(Self {
             shared_scan: SharedScan::new(meter("feed_catch_up")),
+            link_pacer: LinkPacer::default(),
             catch_up: CatchUp::start(
                 dispatcher.clone(),
                 CallerContext::internal(&metrics),
@@ -105,6 +139,7 @@ impl Subscribers {
             feeds: Mutex::new(feeds),
             subscribed: Notify::new(),
         });
+        runtime.spawn(subscribers.clone().share_link(dispatcher.clone()));
         runtime.spawn(subscribers.clone().run(dispatcher));
         subscribers
     }
@@ -124,21 +159,18 @@ impl Subscribers {
         };
         let new = || FollowedFeed {
             signal: watch::Sender::new(None),
+            sent: Arc::default(),
             queued_at: Position(0),
             active: true,
             is_queued: false,
         };
-        let signal = feeds
-            .followed
-            .entry(feed)
-            .or_insert_with(new)
-            .signal
-            .subscribe();
+        let followed = feeds.followed.entry(feed).or_insert_with(new);
         self.subscribed.notify_one();
         self.metrics.feeds.subscribers.inc();
         Some(Subscription {
             subscribers: self.clone(),
-            signal,
+            signal: followed.signal.subscribe(),
+            sent: followed.sent.clone(),
             _permit: permit,
         })
     }
@@ -155,6 +187,42 @@ impl Subscribers {
             }
             self.clear_tail();
             self.metrics.feeds.tail_bytes.set(0);
+        }
+    }
+
+    async fn share_link(self: Arc<Self>, dispatcher: Arc<Dispatcher>) {
+        tokio::join!(self.link_pacer.run(), self.watch_link(&dispatcher));
+    }
+
+    /// Measures the link as often as the feeds' traffic calls for, and acts on the result.
+    async fn watch_link(&self, dispatcher: &Dispatcher) {
+        let caller_context = CallerContext::internal(&self.metrics);
+        let mut share = LinkShare::default();
+        let mut began = Instant::now();
+        loop {
+            let log_rate = self.feeds.lock().queue.log_rate();
+            let mut period = LinkPeriod {
+                length: std::mem::replace(&mut began, Instant::now()).elapsed(),
+                ..self.link_pacer.end_period(log_rate)
+            };
+            let is_catching_up =
+                period.was_limited || LinkShare::is_worth_measuring(period.paced, period.length);
+            let is_busy = LinkShare::is_worth_measuring(period.sent, period.length);
+            if (is_catching_up || is_busy || share.is_queued() && period.sent > 0)
+                && let Ok(Reply::LinkDelay(delay)) =
+                    dispatcher.call(&caller_context, Call::LinkDelay).await
+            {
+                period.queue = delay;
+            }
+            if share.observe(&period) {
+                self.feeds.lock().move_largest(began);
+            }
+            self.link_pacer.set_rate(share.rate());
+            if !is_catching_up && !share.is_queued() {
+                let limited = self.link_pacer.limited();
+                timeout(FEED_HEALTH_CHECK_PERIOD, limited).await.ok();
+            }
+            sleep(LinkShare::PERIOD).await;
         }
     }
 
@@ -251,6 +319,9 @@ impl Subscribers {
                 .await;
             let mut feeds = self.feeds.lock();
             feeds.followed.retain(|_, feed| !feed.signal.is_closed());
+            for feed in feeds.followed.values() {
+                feed.sent.fetch_sub(feed.sent.load(Relaxed) / 2, Relaxed);
+            }
             match result {
                 Ok(_) => feeds.wake_idle(),
                 // Overload does not mean that the replica has lost its quorum.
@@ -287,7 +358,29 @@ impl Feeds {
 
     fn end_all(&mut self, refusal: Rejection) {
         for (_, feed) in self.followed.drain() {
-            feed.signal.send_replace(Some(refusal));
+            feed.signal.send_replace(Some(refusal.into()));
+        }
+    }
+
+    /// Sends the largest feeds to other replicas.
+    fn move_largest(&mut self, now: Instant) {
+        self.moved_at.retain(|_, at| now - *at < MOVED_FEED_MEMORY);
+        let sizes = self
+            .followed
+            .iter()
+            .map(|(&caller, feed)| (feed.sent.load(Relaxed), caller));
+        let mut sizes = Vec::from_iter(sizes);
+        let mut excess = sizes.iter().map(|it| it.0).sum::<u64>() / MOVED_FEEDS_DIVISOR;
+        sizes.retain(|(sent, caller)| *sent > 0 && !self.moved_at.contains_key(caller));
+        sizes.sort_unstable_by_key(|it| Reverse(it.0));
+        for (sent, caller) in sizes.into_iter().take(MAX_MOVED_FEEDS) {
+            if excess > 0
+                && let Some(feed) = self.followed.remove(&caller)
+            {
+                feed.signal.send_replace(Some(CutOff::LinkFull));
+                self.moved_at.insert(caller, now);
+                excess = excess.saturating_sub(sent);
+            }
         }
     }
 }
@@ -296,8 +389,8 @@ impl Subscription {
     /// Waits until the feed may have new entries, or should report its position. It returns at once
     /// if there has been a wake-up since the last call to this method or to
     /// [`skip_wait`](Self::skip_wait). Fails if the subscriber must move to another replica.
-    pub async fn wait(&mut self) -> Result<(), Rejection> {
-        // Ignore a closed channel: it closes only after a rejection has been stored, which
+    pub async fn wait(&mut self) -> Result<(), CutOff> {
+        // Ignore a closed channel: it closes only after a reason has been stored, which
         // `skip_wait` returns.
         self.signal.changed().await.ok();
         self.skip_wait()
@@ -305,8 +398,15 @@ impl Subscription {
 
     /// Consumes any pending wake-up without waiting, for a subscriber that is behind and will read
     /// anyway. Fails like [`Self::wait`].
-    pub fn skip_wait(&mut self) -> Result<(), Rejection> {
+    pub fn skip_wait(&mut self) -> Result<(), CutOff> {
         self.signal.borrow_and_update().map_or(Ok(()), Err)
+    }
+
+    /// Counts a page of `bytes`, and returns whether its subscriber is level with the log.
+    pub fn count(&self, page: PageSummary, bytes: usize) -> bool {
+        self.sent.fetch_add(bytes as u64, Relaxed);
+        let newest = self.subscribers.tail.read().time();
+        (page.oldest.zip(newest)).is_some_and(|(oldest, newest)| newest - oldest < FEED_LEVEL_AGE)
     }
 
     /// Encodes the cursor's next page, if the tail has it.
@@ -315,22 +415,23 @@ impl Subscription {
     }
 
     /// If the cursor is behind the tail, has its next page loaded into the backlog if that is
-    /// worthwhile, and returns where the tail ends.
-    pub async fn prepare_backlog(&self, cursor: &Cursor) -> Option<Position> {
+    /// worthwhile. Returns false if the load is still to come.
+    pub async fn prepare_backlog(&self, cursor: &Cursor) -> bool {
         let Subscribers { tail, catch_up, .. } = &*self.subscribers;
-        cursor.opened_at()?;
-        tail.read().start().filter(|&it| it > cursor.position())?;
-        catch_up.prepare(cursor).await;
-        tail.read().through()
+        let tail_start = tail.read().start().filter(|&it| it > cursor.position());
+        match tail_start.filter(|_| cursor.opened_at().is_some()) {
+            Some(tail_start) => catch_up.prepare(cursor, tail_start).await,
+            None => true,
+        }
     }
 
     /// Encodes the cursor's next page, if the backlog has it.
     pub fn read_backlog(
         &self,
         cursor: &mut Cursor,
-        log_end: Position,
         encoder: &mut PageEncoder,
     ) -> Option<PageSummary> {
+        let log_end = self.subscribers.tail.read().through()?;
         cursor.encode_backlog(&self.subscribers.catch_up.backlog.read(), log_end, encoder)
     }
 }

@@ -26,8 +26,8 @@ pub struct WakeQueue<Feed> {
     meter: Arc<QueueMeter>,
     /// When the log's rate was last measured, and how many entries it has gained since.
     period: (Instant, u64),
-    /// By how much ticks and delays are stretched at that rate.
-    slowdown: f64,
+    /// That rate, in entries a second.
+    rate: f64,
 }
 
 impl<Feed> Default for WakeQueue<Feed> {
@@ -44,7 +44,7 @@ impl<Feed> WakeQueue<Feed> {
             members: HashSet::new(),
             meter,
             period: (Instant::now(), 0),
-            slowdown: 1.0,
+            rate: 0.0,
         }
     }
 
@@ -53,15 +53,24 @@ impl<Feed> WakeQueue<Feed> {
         let (began, count) = &mut self.period;
         *count += entries;
         if now - *began >= FEED_RATE_PERIOD {
-            let rate = *count as f64 / (now - *began).as_secs_f64();
-            self.slowdown = (rate / FEED_BUSY_RATE as f64).clamp(1.0, FEED_MAX_SLOWDOWN);
+            self.rate = *count as f64 / (now - *began).as_secs_f64();
             self.period = (now, 0);
         }
     }
 
+    /// How many entries the log has lately gained in a second.
+    pub fn log_rate(&self) -> f64 {
+        self.rate
+    }
+
+    /// By how much ticks and delays are stretched at that rate.
+    fn slowdown(&self) -> f64 {
+        (self.rate / FEED_BUSY_RATE as f64).clamp(1.0, FEED_MAX_SLOWDOWN)
+    }
+
     /// The time between two calls of [`take_due`](Self::take_due).
     pub fn tick(&self) -> Duration {
-        FEED_TICK.mul_f64(self.slowdown)
+        FEED_TICK.mul_f64(self.slowdown())
     }
 }
 
@@ -82,7 +91,7 @@ impl<Feed: Copy + Eq + Hash> WakeQueue<Feed> {
     /// Removes and returns the feeds to wake on this tick: the oldest [`WAKES_PER_TICK`], and any
     /// others that have waited for [`FEED_MAX_WAKE_DELAY`].
     pub fn take_due(&mut self, now: Instant) -> Vec<Feed> {
-        let max_delay = FEED_MAX_WAKE_DELAY.mul_f64(self.slowdown);
+        let max_delay = FEED_MAX_WAKE_DELAY.mul_f64(self.slowdown());
         let overdue = self
             .waiting
             .partition_point(|&(_, since)| now - since >= max_delay);

@@ -285,6 +285,7 @@ impl History {
             }
             (Call::Tail(_), Ok(Reply::Tail(_))) | (Call::Scrub, Ok(Reply::Scrubbed(_))) => {}
             (Call::ChangeMembers(_), Ok(Reply::MembersProposed(_))) => {}
+            (Call::LinkDelay, Ok(Reply::LinkDelay(_))) => {}
             (Call::HandOver(_), Ok(Reply::HandedOver(_))) => {}
             (Call::EndWait(_), Ok(Reply::WaitEnded { .. })) => {}
             (

@@ -39,6 +39,7 @@ mod key_tables;
 mod late_posts;
 mod leadership;
 mod limits;
+mod link_delay;
 mod loading;
 mod lost_entries;
 mod matching;

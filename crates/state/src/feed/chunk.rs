@@ -15,14 +15,15 @@ use crate::plain_entry::{EntrySink, FlatTransfer, PlainEntry};
 use crate::work::STEP_BLOCKS;
 use crate::{Entry, StateMachine};
 
-/// The most entries in a chunk that is read from the log. Its job takes a few milliseconds.
+/// The most entries in a chunk that is read from the log. Its job takes a few milliseconds. It
+/// crosses no multiple of this, so that chunks which are read side by side do not overlap.
 pub(super) const CHUNK_ENTRIES: u64 = 1 << 15;
 
 /// Such a chunk ends once its attachments and long references have this many bytes.
 const CHUNK_ANNEX_BYTES: usize = 4 << 20;
 
-/// How many of its entries are decoded at a time. They fit in the processor's cache.
-const DECODED_ENTRIES: u64 = 2048;
+/// How many of its entries are read at a time. Their blocks fit in the processor's cache.
+const DECODED_ENTRIES: u64 = 4096;
 
 /// A range of consecutive applied entries, with an index by bank.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -102,6 +103,14 @@ impl TailChunk {
             annex_bytes: 0,
             behind: 0,
         }
+    }
+
+    /// A chunk of `count` entries that cannot be read, for tests of how chunks are scheduled.
+    #[cfg(test)]
+    pub(super) fn blank(after: Position, count: u64, applied: Position) -> Self {
+        let mut chunk = Self::empty(after);
+        chunk.slots.resize(count as usize, Slot::Other(0));
+        chunk.finish(applied)
     }
 
     /// The chunk of consecutive batches, of which there must be one.
@@ -270,7 +279,11 @@ impl StateMachine {
         };
         let chunk = match missing {
             0 => TailChunk::of_batches(after, &batches),
-            _ => self.read_chunk(after, missing.min(CHUNK_ENTRIES), applied)?,
+            _ => self.read_chunk(
+                after,
+                missing.min(CHUNK_ENTRIES - after.0 % CHUNK_ENTRIES),
+                applied,
+            )?,
         };
         Ok(chunk.finish(applied))
     }
@@ -291,14 +304,14 @@ impl StateMachine {
             chunk.slots.reserve_exact((end - (after + 1)) as usize);
             while chunk.through() + 1 < end && chunk.annex_bytes < CHUNK_ANNEX_BYTES {
                 let count = DECODED_ENTRIES.min(end - (chunk.through() + 1));
-                let page = feed_pages::whole_page(reader, chunk.through(), count as usize)?;
-                let Some(last) = page.entries.last() else {
-                    break;
+                let read = chunk.through();
+                let add = |entry: Entry| {
+                    chunk.time = entry.time;
+                    chunk.whole(entry);
                 };
-                chunk.time = last.time;
-                page.entries
-                    .into_iter()
-                    .for_each(|entry| chunk.whole(entry));
+                if feed_pages::visit_page(reader, read, count as usize, add)? == read {
+                    break;
+                }
             }
             chunk.slots.shrink_to_fit();
             let keys =

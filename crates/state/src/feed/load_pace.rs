@@ -2,7 +2,8 @@
 //!
 //! It rests for as long as it has worked, which leaves most of a slow disk and of a busy machine to
 //! payments. But on a busy log that may be slower than the log grows, and its followers would never
-//! catch up. So it rests only while it is reading at least [`LEAST_SPEED`] times as fast.
+//! catch up. So it rests only while it is reading at least [`LEAST_SPEED`] times as fast, for each
+//! group of followers. Otherwise it hurries.
 
 use std::time::Duration;
 
@@ -12,11 +13,12 @@ use super::TailChunk;
 use super::chunk::CHUNK_ENTRIES;
 
 /// How many entries are loaded for each that the log gains, before the loader may rest.
-const LEAST_SPEED: u64 = 2;
+/// Followers that are 20 s behind are then level in ten.
+const LEAST_SPEED: u64 = 3;
 
 /// The most entries that the loader makes up for. What the log gained while no follower was behind
 /// is no reason to hurry.
-const MAX_OWED: u64 = 4 * CHUNK_ENTRIES;
+const MAX_OWED: u64 = 8 * CHUNK_ENTRIES;
 
 /// How far the loader is from its least speed.
 #[derive(Default)]
@@ -28,16 +30,23 @@ pub struct LoadPace {
 }
 
 impl LoadPace {
-    /// How long to rest after `chunk`, which took `worked` to load.
-    pub fn rest_after(&mut self, chunk: &TailChunk, worked: Duration) -> Duration {
-        let log_end = chunk.through() + chunk.behind();
-        self.rest(chunk.len() as u64, log_end, worked)
+    /// Whether the loader is short of its least speed.
+    pub fn hurries(&self) -> bool {
+        self.owed > 0
     }
 
-    fn rest(&mut self, loaded: u64, log_end: Position, worked: Duration) -> Duration {
+    /// How long to rest after `chunk`, which took `worked` to load, while there are so many `groups`.
+    pub fn rest_after(&mut self, chunk: &TailChunk, worked: Duration, groups: u64) -> Duration {
+        let log_end = chunk.through() + chunk.behind();
+        self.rest(chunk.len() as u64, log_end, worked, groups)
+    }
+
+    fn rest(&mut self, loaded: u64, log_end: Position, worked: Duration, groups: u64) -> Duration {
         let grown = log_end.0.saturating_sub(self.log_end.0);
-        self.log_end = log_end;
-        let owed = self.owed.saturating_add(grown.saturating_mul(LEAST_SPEED));
+        self.log_end = self.log_end.max(log_end);
+        let owed = self
+            .owed
+            .saturating_add(grown.saturating_mul(LEAST_SPEED * groups));
         self.owed = owed.min(MAX_OWED).saturating_sub(loaded);
         if self.owed > 0 && loaded > 0 {
             Duration::ZERO
@@ -60,7 +69,7 @@ mod tests {
         for _ in 0..1000 {
             now += worked;
             let log_end = Position(50_000_000 + (now.as_secs_f64() * growth) as u64);
-            now += pace.rest(CHUNK_ENTRIES, log_end, worked);
+            now += pace.rest(CHUNK_ENTRIES, log_end, worked, 1);
         }
         1000.0 * CHUNK_ENTRIES as f64 / now.as_secs_f64()
     }
@@ -68,7 +77,7 @@ mod tests {
     #[test]
     fn a_loader_that_can_outrun_the_log_does_so() {
         assert!(loaded_a_second(1.8e6, 1e6) > 1.79e6);
-        assert!((1.98e6..2.02e6).contains(&loaded_a_second(3e6, 1e6)));
+        assert!((2.97e6..3.03e6).contains(&loaded_a_second(4e6, 1e6)));
     }
 
     #[test]

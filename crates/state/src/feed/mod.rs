@@ -9,10 +9,11 @@
 //! - [`Tail`] holds the newest entries, decoded and indexed by bank, for all of a replica's feed
 //!   subscribers to share.
 //! - [`Backlog`] holds older entries in the same form, while subscribers are catching up.
-//!   [`LoadPace`] decides how fast it is filled.
+//!   [`LoadQueue`] decides in what order, and how fast, it is filled.
 //! - [`Cursor`] is one consumer's position. It reads each page from either the tail or history,
 //!   without gaps between pages.
 //! - [`PageEncoder`] writes a page for the API.
+//! - [`LinkShare`] decides how fast feeds that are behind may use the replica's link.
 //!
 //! `docs/design/write-path.md#feeds` describes the design.
 
@@ -21,7 +22,9 @@ mod chunk;
 mod chunk_index;
 mod cursor;
 mod encoder;
+mod link_share;
 mod load_pace;
+mod load_queue;
 mod tail;
 mod walk;
 
@@ -29,7 +32,9 @@ pub use backlog::Backlog;
 pub use chunk::TailChunk;
 pub use cursor::{Cursor, PageSummary};
 pub use encoder::PageEncoder;
-pub use load_pace::LoadPace;
+pub use link_share::{LinkPeriod, LinkShare};
+use load_pace::LoadPace;
+pub use load_queue::LoadQueue;
 pub use tail::{Pushed, Tail};
 
 pub use crate::feed_pages::{Page, WINDOW_POSITIONS};

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use mendlog_base::Position;
+use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{BankId, Caller};
 
 use super::chunk::{Stored, TailChunk};
@@ -80,6 +80,11 @@ impl Tail {
     /// The position before the tail's first entry. `None` until the tail has been given a chunk.
     pub fn start(&self) -> Option<Position> {
         self.chunks.front().map(TailChunk::after)
+    }
+
+    /// The time of the tail's last entry. `None` until the tail has been given a chunk.
+    pub fn time(&self) -> Option<Timestamp> {
+        self.chunks.back().map(TailChunk::time)
     }
 
     /// What to give [`read_tail`](crate::StateMachine::read_tail) for the next chunk. A tail that is

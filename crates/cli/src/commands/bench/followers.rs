@@ -99,7 +99,7 @@ impl Followers {
             .thread_name("follow")
             .enable_all()
             .build()?;
-        let away = args.followers_away;
+        let mut aways = args.followers_away.iter().copied().cycle();
         let start = |(bank, addresses, options)| {
             runtime.spawn(Follower::start(
                 bank,
@@ -107,7 +107,7 @@ impl Followers {
                 options,
                 expected.clone(),
                 args.payee_posts,
-                away,
+                aways.next(),
                 cursor,
             ))
         };

@@ -109,9 +109,10 @@ pub struct Args {
     /// their lag
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(..=100_000))]
     followers: u32,
-    /// The followers stay away for this long at the start, and then all catch up together
-    #[arg(long, value_name = "TIME", requires = "followers", value_parser = parse_span)]
-    followers_away: Option<Duration>,
+    /// The followers stay away for this long at the start, and then all catch up together.
+    /// With several times, the followers take them in turn
+    #[arg(long, value_name = "TIME,...", requires = "followers", value_delimiter = ',', value_parser = parse_span)]
+    followers_away: Vec<Duration>,
     /// The payee posts each of the --holds when its feed shows it. These posts are in addition to
     /// --rate
     #[arg(long, requires_all = ["followers", "holds"])]
@@ -235,7 +236,8 @@ pub async fn run(args: Args) -> Result {
     readers.finish(&mut tally).await;
     let mut feeds = None;
     if let Some(followers) = followers {
-        let stall_timeout = args.cluster.deadline + args.followers_away.unwrap_or_default();
+        let away = args.followers_away.iter().copied().max();
+        let stall_timeout = args.cluster.deadline + away.unwrap_or_default();
         feeds = Some(followers.finish(&expected, stall_timeout, &mut tally).await);
     }
 

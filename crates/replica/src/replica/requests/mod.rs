@@ -390,7 +390,7 @@ impl Requests {
         self.frontend
             .expire(cx, None, Unavailability::Joining, has_stopped);
         self.tail_reader
-            .poll(cx, None, apply.applier().generation());
+            .poll(cx, None, apply.applier().generation(), 0);
     }
 
     /// Drops the calls for the log's tail, which the caller must then answer.

@@ -49,6 +49,7 @@ impl Requests {
             cx,
             support.apply.state_machine().zip(applied),
             support.apply.applier().generation(),
+            support.upkeep.budget().scan_jobs(),
         );
         let readable = support.apply.state_machine().zip(applied);
         while let Some(read) = applied.and_then(|it| self.final_times.pop_final(it)) {
@@ -103,6 +104,7 @@ impl Requests {
                 capacity,
             );
             let (scans, look_ups) = self.queries.running_scans();
+            let scans = scans.max(self.tail_reader.old_reads());
             support.upkeep.observe_scans(scans, look_ups);
         }
     }
