@@ -513,13 +513,34 @@ pub const SCAN_POLL_PERIOD: Duration = Duration::from_millis(10);
 /// forwards writes, and would have held the call until then.
 pub const MAX_CALL_DELAY: Duration = Duration::from_micros(500);
 
-/// The period over which the driver's processor utilization is measured. It spans many batches, and
+/// The period over which the driver's load is measured. It spans a few batches, and
 /// is short enough to react to a burst before a backlog forms.
-pub const INLINE_LOAD_PERIOD: Duration = Duration::from_millis(10);
+pub const DRIVER_LOAD_PERIOD: Duration = Duration::from_millis(10);
 
 /// The driver runs no jobs on its own thread while it uses more than this share of a core. Above
 /// this load, such jobs would delay incoming messages by more than it costs to wake a pool thread.
-pub const INLINE_MAX_UTILIZATION: f64 = 0.7;
+/// A primary also seals fewer batches then.
+pub const DRIVER_BUSY_SHARE: f64 = 0.7;
+
+/// With fewer inputs a second than this, the driver simply sleeps between turns. A pause would seldom
+/// gather two, and polling would seldom find one.
+pub const FREQUENT_INPUTS: f64 = 3000.0;
+
+/// A shorter pause of the driver would save less than its own wake-up costs.
+pub const SHORTEST_PAUSE: Duration = Duration::from_micros(150);
+
+/// The driver's polling takes up to half a core, so it needs this many entries a second to benefit.
+pub const POLLED_ENTRIES: f64 = 20_000.0;
+
+/// The longest that the driver polls before it sleeps. It covers a quick disk's write, or a peer's turn.
+pub const LONGEST_POLL: Duration = Duration::from_micros(200);
+
+/// The machine is short of cores if the threads that a polling driver gave way to have kept its core
+/// for this share of the time. A driver that sleeps gets a core back sooner.
+pub const CROWDED_SHARE: f64 = 1.0 / 3.0;
+
+/// How long the driver then does without polling.
+pub const CROWDED_REST: Duration = Duration::from_secs(1);
 
 /// After a job fails to run on the driver's thread because it would block, up to this many later
 /// jobs go straight to their thread pool. So even if every attempt on the driver's thread fails,

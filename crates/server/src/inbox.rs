@@ -5,7 +5,8 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Instant;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Credentials;
@@ -59,6 +60,7 @@ struct Inbox {
     watermark: watch::Sender<Option<Watermark>>,
     watermark_failure: Mutex<Option<String>>,
     denials: Mutex<LoggedDenials>,
+    patience_nanos: AtomicU64,
 }
 
 #[derive(Default)]
@@ -120,6 +122,15 @@ impl Handle {
 
     pub(crate) fn publish_denials(&self, denials: LoggedDenials) {
         *self.0.denials.lock() = denials;
+    }
+
+    /// The replica's [`patience`](mendlog_replica::Replica::patience).
+    pub(crate) fn patience(&self) -> Duration {
+        Duration::from_nanos(self.0.patience_nanos.load(Relaxed))
+    }
+
+    pub(crate) fn publish_patience(&self, patience: Duration) {
+        (self.0.patience_nanos).store(patience.as_nanos() as u64, Relaxed);
     }
 
     pub(crate) fn publish_watermark(&self, watermark: Option<Watermark>) {

@@ -127,6 +127,12 @@ impl Replica {
         self.cx.tuning.distant_batch_gap(round_trip) / 6
     }
 
+    /// Says whether the thread that polls this replica is so busy that inputs often wait for it. A
+    /// primary then seals fewer batches.
+    pub fn set_busy(&mut self, is_busy: bool) {
+        self.requests.set_busy(is_busy);
+    }
+
     /// What the host should keep away from the data disk, for [`Config::watermark`](crate::Config::watermark).
     pub fn watermark(&self) -> WatermarkFile {
         self.replication.watermarks().file()

@@ -17,6 +17,9 @@
 //!
 //! Between distant sites, batches are also kept a small part of a round trip apart. Each batch costs
 //! every replica messages, wake-ups and durable writes, and the wait is little beside the round trips.
+//!
+//! While the primary's thread is busy, batches are a whole linger apart. A batch brings that thread some
+//! thirty messages, and every payment waits behind them at each step of its commit.
 
 use std::time::Duration;
 
@@ -77,6 +80,7 @@ pub(super) struct BatchTimer {
     sealed_at: Instant,
     /// A moving average of the bytes of padding in a batch.
     padding: usize,
+    pub is_thread_busy: bool,
 }
 
 impl BatchTimer {
@@ -121,6 +125,7 @@ impl BatchTimer {
     /// The time to leave between the last batch and the next one that is not full.
     fn gap(&self, tuning: &Tuning, disk: DiskActivity, is_saturated: bool) -> Duration {
         match disk {
+            DiskActivity::Idle if self.is_thread_busy => tuning.linger,
             DiskActivity::Idle => tuning.linger * self.padding as u32 / BLOCK_SIZE as u32,
             DiskActivity::Recording if is_saturated => tuning.busy_linger(),
             DiskActivity::Recording => (tuning.linger * STALL_FACTOR).min(tuning.busy_linger()),
@@ -133,5 +138,24 @@ impl BatchTimer {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_thread_keeps_batches_a_linger_apart_however_little_padding_they_have() {
+        let tuning = Tuning::default();
+        let gaps = [false, true].map(|is_thread_busy| {
+            let timer = BatchTimer {
+                sealed_at: Instant(0),
+                padding: BLOCK_SIZE / 2,
+                is_thread_busy,
+            };
+            timer.due_at(&tuning, DiskActivity::Idle, 100, false, Duration::ZERO) - Instant(0)
+        });
+        assert_eq!(gaps, [tuning.linger / 2, tuning.linger]);
     }
 }

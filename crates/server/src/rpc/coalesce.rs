@@ -3,10 +3,10 @@
 //!
 //! At peak load a request reaches each client thread every 80 µs. Sleeping and waking for each
 //! request costs more than serving it, and wakes the driver too. So while calls are frequent, the
-//! thread polls its sockets at most once per [`COALESCE_GAP`]. Replies from the driver are never
-//! delayed. `journal/wake-ups.md` has the measurements.
+//! thread polls its sockets at most once per [`COALESCE_GAP`], or up to about twice that between
+//! distant sites. Replies from the driver are never delayed. `journal/wake-ups.md` has the measurements.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::Notify;
@@ -24,7 +24,8 @@ struct State {
     turn_began: Instant,
     period_began: Instant,
     calls: usize,
-    is_busy: bool,
+    /// The least time between two polls, if calls are frequent enough for a pause to gather several.
+    gap: Option<Duration>,
     has_replies: bool,
     is_paused: bool,
     /// Whether replies have ended a pause, and the sockets have not been polled since.
@@ -37,27 +38,29 @@ impl State {
             turn_began: now,
             period_began: now,
             calls: 0,
-            is_busy: false,
+            gap: None,
             has_replies: false,
             is_paused: false,
             owes_poll: false,
         }
     }
 
-    fn begin_turn(&mut self, now: Instant) {
+    fn begin_turn(&mut self, now: Instant, patience: Duration) {
         self.turn_began = now;
         self.has_replies = false;
         let elapsed = now - self.period_began;
         if elapsed >= COALESCE_PERIOD {
-            self.is_busy = self.calls as f64
-                >= COALESCE_MIN_CALLS as f64 * elapsed.div_duration_f64(COALESCE_PERIOD);
+            let gap = COALESCE_GAP.max(2 * patience);
+            let least = COALESCE_MIN_CALLS as f64 * COALESCE_GAP.div_duration_f64(gap);
+            let is_busy = self.calls as f64 >= least * elapsed.div_duration_f64(COALESCE_PERIOD);
+            self.gap = is_busy.then_some(gap);
             self.period_began = now;
             self.calls = 0;
         }
     }
 
     fn pauses_until(&self) -> Option<Instant> {
-        (self.is_busy && !self.has_replies).then(|| self.turn_began + COALESCE_GAP)
+        Some(self.turn_began + self.gap.filter(|_| !self.has_replies)?)
     }
 }
 
@@ -72,9 +75,9 @@ impl Default for Coalescer {
 }
 
 impl Coalescer {
-    /// Records that the client thread has just polled its sockets.
-    pub fn begin_turn(&self) {
-        self.state.lock().begin_turn(Instant::now());
+    /// Records that the client thread has just polled its sockets. `patience` is the replica's.
+    pub fn begin_turn(&self, patience: Duration) {
+        self.state.lock().begin_turn(Instant::now(), patience);
     }
 
     /// Counts calls that the thread has passed to the driver.
@@ -132,7 +135,7 @@ mod tests {
         let mut pause_after = |calls, time, has_replies| {
             state.calls = calls;
             now += time;
-            state.begin_turn(now);
+            state.begin_turn(now, Duration::ZERO);
             state.has_replies = has_replies;
             state.pauses_until().map(|until| until - now)
         };
@@ -149,6 +152,22 @@ mod tests {
         assert_eq!(
             pause_after(COALESCE_MIN_CALLS, 2 * COALESCE_PERIOD, false),
             None
+        );
+    }
+
+    #[test]
+    fn between_distant_sites_a_thread_pauses_for_longer_and_so_with_fewer_calls() {
+        let pause_after = |calls| {
+            let mut state = State::new(Instant::now());
+            let now = state.period_began + COALESCE_PERIOD;
+            state.calls = calls;
+            state.begin_turn(now, COALESCE_GAP);
+            state.pauses_until().map(|until| until - now)
+        };
+        assert_eq!(pause_after(COALESCE_MIN_CALLS / 3), None);
+        assert_eq!(
+            pause_after(COALESCE_MIN_CALLS * 2 / 3),
+            Some(2 * COALESCE_GAP)
         );
     }
 }

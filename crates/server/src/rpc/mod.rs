@@ -273,7 +273,8 @@ pub fn start(
                 let on_park = coalescer.clone();
                 let on_unpark = coalescer.clone();
                 builder.on_thread_park(move || on_park.end_turn());
-                builder.on_thread_unpark(move || on_unpark.begin_turn());
+                let replica = shared.replica.clone();
+                builder.on_thread_unpark(move || on_unpark.begin_turn(replica.patience()));
             },
         )?;
         let dispatcher = Dispatcher::open(&shared, &runtime, coalescer, &mut replies);

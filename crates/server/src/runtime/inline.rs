@@ -10,35 +10,22 @@
 //! A job's result is the same wherever it runs. The simulator makes the choice at random.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use mendlog_base::Instant;
 use mendlog_replica::{Done, Job, Lane};
-use rustix::time::{ClockId, clock_gettime};
 
-use crate::config::{INLINE_LOAD_PERIOD, INLINE_MAX_SKIPS, INLINE_MAX_UTILIZATION};
+use crate::config::INLINE_MAX_SKIPS;
 
-/// The jobs that will be attempted on the driver's thread. Use it only from that thread, whose
-/// processor time it measures.
+/// The jobs that will be attempted on the driver's thread.
 #[derive(Default)]
 pub struct InlineJobs {
     queued: Vec<Job>,
-    load: Load,
     backoffs: BTreeMap<Lane, Backoff>,
 }
 
 impl InlineJobs {
     /// Keeps `job` for [`run`](Self::run), or returns it if it should go to its pool.
-    pub fn offer(&mut self, now: Instant, job: Job) -> Option<Job> {
+    pub fn offer(&mut self, job: Job) -> Option<Job> {
         if !job.may_run_inline() {
-            return Some(job);
-        }
-        self.load.update(now, || {
-            clock_gettime(ClockId::ThreadCPUTime)
-                .try_into()
-                .unwrap_or_default()
-        });
-        if self.load.is_busy {
             return Some(job);
         }
         let should_attempt = self.backoffs.entry(job.lane()).or_default().take_attempt();
@@ -93,42 +80,9 @@ impl Backoff {
     }
 }
 
-/// Measures whether one thread used most of a core in the last period.
-#[derive(Default)]
-struct Load {
-    period_began: Instant,
-    used_before: Duration,
-    is_busy: bool,
-}
-
-impl Load {
-    fn update(&mut self, now: Instant, processor_time: impl FnOnce() -> Duration) {
-        let elapsed = now - self.period_began;
-        if elapsed >= INLINE_LOAD_PERIOD {
-            let used = processor_time();
-            self.is_busy =
-                used.saturating_sub(self.used_before) > elapsed.mul_f64(INLINE_MAX_UTILIZATION);
-            self.period_began = now;
-            self.used_before = used;
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_thread_is_busy_for_one_period_after_each_in_which_it_used_most_of_a_core() {
-        let mut load = Load::default();
-        let busy = [(10, 5), (15, 10), (20, 14), (25, 14), (30, 15)].map(|(now, used)| {
-            load.update(Instant(0) + Duration::from_millis(now), || {
-                Duration::from_millis(used)
-            });
-            load.is_busy
-        });
-        assert_eq!(busy, [false, false, true, true, false]);
-    }
 
     #[test]
     fn attempts_become_rare_while_they_fail_and_resume_when_they_succeed() {

@@ -33,7 +33,7 @@ use crate::metrics::{Metrics, StageTimer};
 use crate::net::peers::{Links, Recipients};
 use crate::net::security::Security;
 use crate::rpc::{BUFFERED_CALLS, Replies};
-use crate::threads::offer_core;
+use crate::threads::{offer_core, processor_time};
 
 pub use clock::Clock;
 use events::EventLog;
@@ -128,7 +128,7 @@ impl Driver {
                 security.set_logged_denials(logged.clone());
                 self.inbox.publish_denials(logged.clone());
             }
-            self.perform(now, &mut effects);
+            self.perform(&mut effects);
             self.stages.observe(now.instant, self.replica.progress());
             if self.replica.watermark().get() != watermark {
                 watermark = self.replica.watermark().get();
@@ -138,7 +138,8 @@ impl Driver {
                 retired.send(()).ok();
             }
             let committed = self.replica.committed().position;
-            self.pace.on_turn(now.instant, taken, committed);
+            (self.pace).on_turn(now.instant, taken, committed, processor_time);
+            self.replica.set_busy(self.pace.is_busy());
             self.wait(&mut timer, now.instant, deadline).await;
             self.inbox.collect(&mut inputs, &mut calls);
         }
@@ -147,6 +148,8 @@ impl Driver {
     /// Waits for input or for the replica's `deadline`, after a turn that `began` then. The peer links
     /// on this thread always get to send and receive meanwhile.
     async fn wait(&mut self, timer: &mut Timer, began: Instant, deadline: Instant) {
+        let patience = self.replica.patience();
+        self.inbox.publish_patience(patience);
         let takes_calls_at = self.replica.takes_calls_at();
         let deadline = deadline.min(takes_calls_at.unwrap_or(deadline));
         let wait = deadline.max(began) - began;
@@ -155,7 +158,7 @@ impl Driver {
             yield_now().await;
             return self.run_inline_jobs();
         }
-        match self.pace.rest(began, self.replica.patience()) {
+        match self.pace.rest(began, patience) {
             Rest::Sleep if self.inbox.is_ready(defers_calls) => yield_now().await,
             Rest::Sleep => {}
             Rest::Pause(pause) => {
@@ -180,14 +183,20 @@ impl Driver {
     /// `deadline`. Any other thread that waits for this core gets it, which ends the polling.
     async fn poll_inbox(&mut self, longest: Duration, deadline: Instant, defers_calls: bool) {
         yield_now().await;
-        let until = deadline.min(self.clock.instant() + longest);
-        while !self.inbox.is_ready(defers_calls) && self.clock.instant() < until {
-            let displaced = offer_core();
-            yield_now().await;
-            if !displaced.is_zero() {
-                return self.pace.on_displaced(displaced);
+        let began = self.clock.instant();
+        let until = deadline.min(began + longest);
+        let mut polled = Duration::ZERO;
+        let mut displaced = Duration::ZERO;
+        while displaced.is_zero() && !self.inbox.is_ready(defers_calls) {
+            let now = self.clock.instant();
+            polled = now - began;
+            if now >= until {
+                break;
             }
+            displaced = offer_core();
+            yield_now().await;
         }
+        self.pace.on_polled(polled, displaced);
     }
 
     fn run_inline_jobs(&mut self) {
@@ -227,14 +236,15 @@ impl Driver {
         self.links.push(Recipients { all, packed }, message);
     }
 
-    fn perform(&mut self, now: Now, effects: &mut Vec<Effect>) {
+    fn perform(&mut self, effects: &mut Vec<Effect>) {
         for effect in effects.drain(..) {
             match effect {
                 Effect::Send(peer, message) => self.send(MemberSet::from_iter([peer]), message),
                 Effect::Broadcast(peers, message) => self.send(peers.iter().collect(), message),
                 Effect::Reply(token, reply) => self.replies.push(token, reply),
+                Effect::Run(job) if !self.pace.has_time_for_jobs() => self.pools.run(job),
                 Effect::Run(job) => {
-                    if let Some(job) = self.inline_jobs.offer(now.instant, job) {
+                    if let Some(job) = self.inline_jobs.offer(job) {
                         self.pools.run(job);
                     }
                 }

@@ -9,33 +9,17 @@
 //! - **Within a site** it mostly waits for threads to wake, some twenty times. The driver *polls* for
 //!   a moment before it sleeps, as long as no other thread wants its core.
 //!
+//! A driver that is nearly always working also leaves small jobs to the pools, and seals fewer batches.
 //! `journal/the-drivers-pace.md` has the measurements.
 
 use std::time::Duration;
 
 use mendlog_base::{Instant, Position};
 
-/// The rates below are measured over this long, which spans several batches.
-const PERIOD: Duration = Duration::from_millis(20);
-
-/// With fewer inputs a second than this, a pause would seldom gather two, and polling would seldom find one.
-const FREQUENT_INPUTS: f64 = 3000.0;
-
-/// A shorter pause than this would save less than its own wake-up costs.
-const SHORTEST_PAUSE: Duration = Duration::from_micros(150);
-
-/// Polling takes up to half a core, so it needs this many entries a second to benefit.
-const POLLED_ENTRIES: f64 = 20_000.0;
-
-/// The longest that the driver polls. It covers a quick disk's write, or a peer's turn.
-const LONGEST_POLL: Duration = Duration::from_micros(200);
-
-/// The machine is short of cores if the threads that the driver gave way to have kept its core for this
-/// share of a period. A driver that sleeps gets a core back sooner.
-const CROWDED_SHARE: f64 = 1.0 / 3.0;
-
-/// How long the driver then does without polling.
-const CROWDED_REST: Duration = Duration::from_secs(1);
+use crate::config::{
+    CROWDED_REST, CROWDED_SHARE, DRIVER_BUSY_SHARE, DRIVER_LOAD_PERIOD, FREQUENT_INPUTS,
+    LONGEST_POLL, POLLED_ENTRIES, SHORTEST_PAUSE,
+};
 
 /// What the driver does after a turn, if nothing is waiting. It sleeps if there is still nothing afterwards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,42 +39,75 @@ pub struct Pace {
     are_inputs_frequent: bool,
     are_entries_frequent: bool,
     crowded_until: Instant,
+    /// The share of a core that the thread has used, and that it has used for anything but polling.
+    used: f64,
+    worked: f64,
+    /// The recent share of the time for which other threads have had the core instead of polling.
+    displaced: f64,
 }
 
 #[derive(Default)]
 struct Period {
     began: Instant,
     committed: Position,
+    processor_time: Duration,
     inputs: usize,
+    polled: Duration,
     displaced: Duration,
 }
 
 impl Pace {
     /// Notes a turn that took this many `inputs`, and after which the log is `committed` so far.
-    pub fn on_turn(&mut self, now: Instant, inputs: usize, committed: Position) {
+    /// `processor_time` reads how much the thread has used.
+    pub fn on_turn(
+        &mut self,
+        now: Instant,
+        inputs: usize,
+        committed: Position,
+        processor_time: impl FnOnce() -> Duration,
+    ) {
         let period = &mut self.period;
         period.inputs += inputs;
         let elapsed = now - period.began;
-        if elapsed < PERIOD {
+        if elapsed < DRIVER_LOAD_PERIOD {
             return;
         }
         let rate = |count: u64| count as f64 / elapsed.as_secs_f64();
         self.are_inputs_frequent = rate(period.inputs as u64) >= FREQUENT_INPUTS;
         let entries = committed.0.saturating_sub(period.committed.0);
         self.are_entries_frequent = rate(entries) >= POLLED_ENTRIES;
-        if period.displaced > elapsed.mul_f64(CROWDED_SHARE) {
+        let processor_time = processor_time();
+        let used = processor_time.saturating_sub(period.processor_time);
+        self.used = used.div_duration_f64(elapsed);
+        self.worked = used.saturating_sub(period.polled).div_duration_f64(elapsed);
+        self.displaced = self
+            .displaced
+            .midpoint(period.displaced.div_duration_f64(elapsed));
+        if self.displaced > CROWDED_SHARE {
             self.crowded_until = now + CROWDED_REST;
         }
         *period = Period {
             began: now,
             committed,
+            processor_time,
             ..Period::default()
         };
     }
 
-    /// Notes that other threads have had the driver's core for this long while it polled.
-    pub fn on_displaced(&mut self, time: Duration) {
-        self.period.displaced += time;
+    /// Notes that the driver has `polled` in vain for so long, and was then `displaced` by other threads.
+    pub fn on_polled(&mut self, polled: Duration, displaced: Duration) {
+        self.period.polled += polled;
+        self.period.displaced += displaced;
+    }
+
+    /// Whether the thread may run jobs. Its polling counts as use, since a job would undo what that gains.
+    pub fn has_time_for_jobs(&self) -> bool {
+        self.used <= DRIVER_BUSY_SHARE
+    }
+
+    /// Whether inputs often have to wait for the thread.
+    pub fn is_busy(&self) -> bool {
+        self.worked > DRIVER_BUSY_SHARE
     }
 
     /// The rest to take now, given the replica's [`patience`](mendlog_replica::Replica::patience).
@@ -111,6 +128,7 @@ impl Pace {
 mod tests {
     use super::*;
 
+    const PERIOD: Duration = DRIVER_LOAD_PERIOD;
     const DISTANT: Duration = Duration::from_micros(700);
 
     /// A driver whose load is given one period at a time.
@@ -119,6 +137,7 @@ mod tests {
         pace: Pace,
         now: Instant,
         committed: Position,
+        used: Duration,
     }
 
     impl Loaded {
@@ -128,7 +147,7 @@ mod tests {
             self.now = self.now + PERIOD;
             self.committed.0 += in_period(entries);
             let inputs = in_period(inputs) as usize;
-            self.pace.on_turn(self.now, inputs, self.committed);
+            (self.pace).on_turn(self.now, inputs, self.committed, || self.used);
             [Duration::ZERO, DISTANT].map(|patience| self.pace.rest(self.now, patience))
         }
     }
@@ -144,13 +163,26 @@ mod tests {
     }
 
     #[test]
+    fn a_driver_is_busy_for_one_period_after_each_in_which_it_mostly_worked() {
+        let mut driver = Loaded::default();
+        let judged = [(5, 0), (9, 0), (9, 4), (1, 0)].map(|(used, polled)| {
+            driver.used += PERIOD * used / 10;
+            driver.pace.on_polled(PERIOD * polled / 10, Duration::ZERO);
+            driver.run(8000, 150_000);
+            (driver.pace.is_busy(), driver.pace.has_time_for_jobs())
+        });
+        let idle = (false, true);
+        assert_eq!(judged, [idle, (true, false), (false, false), idle]);
+    }
+
+    #[test]
     fn a_driver_whose_core_is_wanted_stops_polling_for_a_while() {
         let mut driver = Loaded::default();
         let polls = |driver: &mut Loaded| driver.run(8000, 150_000)[0] != Rest::Sleep;
-        driver.pace.on_displaced(PERIOD / 10);
+        driver.pace.on_polled(Duration::ZERO, PERIOD / 2);
         assert!(polls(&mut driver));
 
-        driver.pace.on_displaced(PERIOD / 2);
+        driver.pace.on_polled(Duration::ZERO, PERIOD / 2);
         let mut rested = Duration::ZERO;
         while !polls(&mut driver) {
             rested += PERIOD;

@@ -11,6 +11,7 @@ mod priority;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 
 pub use heap::{release_pages_if_due, resident_bytes, spawn_purger};
@@ -54,6 +55,12 @@ pub fn spawn_runtime_with(
         runtime.block_on(heap::release_pages_forever(priority))
     })?;
     Ok(handle)
+}
+
+/// The processor time that the calling thread has used.
+pub fn processor_time() -> Duration {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.try_into().unwrap_or_default()
 }
 
 /// Lets any thread run that is waiting for the calling thread's core. Returns for how long one has.

@@ -25,6 +25,13 @@ struct Footing<'a> {
 }
 
 impl Requests {
+    /// See [`Replica::set_busy`](crate::Replica::set_busy).
+    pub fn set_busy(&mut self, is_busy: bool) {
+        if let Some(sequencer) = &mut self.sequencer {
+            sequencer.set_busy(is_busy);
+        }
+    }
+
     /// On the primary, seals queued writes into batches and sends them to the backups.
     pub(super) fn seal_batches(
         &mut self,

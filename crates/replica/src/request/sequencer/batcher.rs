@@ -265,6 +265,11 @@ impl Batcher {
         self.window.release(request);
     }
 
+    /// Says whether the primary's thread is busy.
+    pub fn set_busy(&mut self, is_busy: bool) {
+        self.timer.is_thread_busy = is_busy;
+    }
+
     /// Starts the wait for the next batch of queued requests.
     pub fn restart_timer(&mut self, now: Instant, batch: &Batch) {
         self.timer.on_sealed(now, batch);

@@ -154,6 +154,11 @@ impl Sequencer {
         self.batcher.on_round_trip(cx, round_trip);
     }
 
+    /// Says whether the primary's thread is busy, so that batches should be further apart.
+    pub fn set_busy(&mut self, is_busy: bool) {
+        self.batcher.set_busy(is_busy);
+    }
+
     /// Queues the writes that a frontend has forwarded, subject to their banks' rate limits.
     /// Returns look-ups for the writes that may have run already, which are not queued.
     pub fn admit(
