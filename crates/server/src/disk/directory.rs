@@ -175,12 +175,6 @@ impl Directory {
         Some((stat.stx_ino, stat.stx_size))
     }
 
-    /// Whether the directory is on a file system that has no device behind it.
-    pub fn is_in_memory(&self) -> bool {
-        const TMPFS_MAGIC: u32 = 0x0102_1994;
-        rustix::fs::fstatfs(self).is_ok_and(|it| it.f_type as u32 == TMPFS_MAGIC)
-    }
-
     /// Whether `name` is a symbolic link.
     pub fn is_link(&self, name: &str) -> io::Result<bool> {
         match rustix::fs::statat(self, name, AtFlags::SYMLINK_NOFOLLOW) {

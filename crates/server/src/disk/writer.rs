@@ -19,7 +19,7 @@ use crate::threads::ThreadPriority;
 /// The `--io` setting: how the log and the superblock are to be written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IoMode {
-    /// Use io_uring if the kernel allows it and the files are on a device, and otherwise blocking calls on a thread.
+    /// Use io_uring if the kernel allows it, and otherwise blocking calls on a thread.
     Auto,
     /// Use io_uring, and fail to start if the kernel does not allow it.
     Uring,
@@ -34,9 +34,6 @@ pub enum IoInUse {
     Uring,
     /// Writes are blocking calls on a thread, as was requested.
     Thread,
-    /// Writes are blocking calls on a thread, because the files are in memory. There is no device for
-    /// io_uring to keep busy, and it would only pass each write on to a further thread.
-    Memory,
     /// Writes are blocking calls on a thread, because setting up io_uring failed with this error.
     Fallback(io::Error),
 }
@@ -46,7 +43,6 @@ impl fmt::Display for IoInUse {
         match self {
             Self::Uring => f.write_str("uring"),
             Self::Thread => f.write_str("thread"),
-            Self::Memory => f.write_str("thread, since the data is in memory"),
             Self::Fallback(error) => write!(f, "thread, since io_uring is unavailable: {error}"),
         }
     }
@@ -66,10 +62,7 @@ impl Writer {
         on_done: impl Fn(Done) + Clone + Send + 'static,
     ) -> io::Result<(Self, IoInUse)> {
         let rings = || io::Result::Ok([Ring::new(&disk)?, Ring::new(&disk)?]);
-        let is_in_memory = mode == IoMode::Auto && disk.directory.is_in_memory();
-        let wants_rings = mode != IoMode::Thread && !is_in_memory;
-        let ([ring, side_ring], in_use) = match wants_rings.then(rings) {
-            None if is_in_memory => ([None, None], IoInUse::Memory),
+        let ([ring, side_ring], in_use) = match (mode != IoMode::Thread).then(rings) {
             None => ([None, None], IoInUse::Thread),
             Some(Ok(rings)) => (rings.map(Some), IoInUse::Uring),
             Some(Err(error)) if mode == IoMode::Auto => ([None, None], IoInUse::Fallback(error)),
@@ -104,8 +97,6 @@ struct Worker {
     ring: Option<Ring>,
     files: RingFiles,
     ordinary: OrdinaryCalls,
-    /// Whether the files are in memory, where a flush takes less time than waking a second thread.
-    is_in_memory: bool,
 }
 
 /// Makes writes without io_uring. A superblock's slots and its stamp are in two files, so a second
@@ -163,7 +154,6 @@ impl Worker {
     ) -> io::Result<mpsc::Sender<Write>> {
         let mut worker = Self {
             ordinary: OrdinaryCalls::start(disk.clone())?,
-            is_in_memory: disk.directory.is_in_memory(),
             disk,
             ring,
             files: RingFiles::default(),
@@ -195,11 +185,7 @@ impl Worker {
                 }
             }
         }
-        let result = if self.is_in_memory {
-            write.data().perform(&*self.disk)
-        } else {
-            self.ordinary.write(write.data())
-        };
+        let result = self.ordinary.write(write.data());
         if self.ring.is_some() {
             self.files.open_for(&self.disk, &write);
         }
