@@ -74,7 +74,7 @@ Repeats are not logged, so a retry works them out again, with another horizon. A
 - Most of those had a holder that was itself too old. Dropping the uses behind such a holder would have hidden a payment that the search had found, so it was not done. That needs an ID under two dates, within an hour of the window's start.
 - The operator's use of an ID on an account that is opened later becomes that bank's. A retry may then name that refusal.
 
-The test allows these two changes and no other. Exact stability would need the repeats in the log ([S692](bugs/S692.md)).
+The first kind was later ended by having the first answer make the retry's search. The test allows only the last change ([S692](bugs/S692.md)).
 
 ## Old clients and `ID_UNVERIFIABLE`
 

@@ -1,6 +1,6 @@
 # S706: a closing gets an earlier hold's success once the later hold has left the window too
 
-**Status:** open
+**Status:** fixed
 
 **Found by** reading the fix of [S701](S701.md).
 
@@ -8,6 +8,9 @@
 
 **Cause.** The replica seeks a later hold only among the open holds and in the ID window. The ledger has forgotten this one.
 
-**Fix.** None yet. It needs a search of the archive from the first closing on, for every old repeat of an undated post or void, and that search has no date to limit it.
+**Fix.** The replica also seeks a later hold among the IDs that are kept for good, and in the archive from the first closing on (`first_outcomes/later_holds.rs`). The first guess was that no date limits that search, but the first closing's own time does.
+It is skipped if the hold's ID has a date in it, if the ledger still remembers such a hold, or if its senders have forgotten no random ID since. While the archive is down, the answer is unknown.
 
-**Test.** `known_bug_s706_a_void_is_not_told_that_an_old_posted_hold_was_released`
+**Test.** `a_void_is_not_told_that_an_old_posted_hold_was_released`, which was the expected failure.
+
+**Cost.** An old repeat of a post or void of a forgotten random ID takes one look-up in each archived epoch since it ran, unless it has its first date.

@@ -701,7 +701,7 @@ fn refusal(transfer: &Transfer, result: WriteResult, why_not_open: Option<NotOpe
             .help(format!("ask again with its first date, as --original-date or --created-at; `mendlog lookup {id}` shows it"))
             .exit(Exit::NoAnswer);
         return match transfer.kind.hold_id() {
-            Some(hold) => error.help(format!("if a later hold has the ID {hold}, this has not closed it, and the first date asks only about the earlier hold: run this again with a new --id")),
+            Some(hold) => error.help(format!("if a later hold has the ID {hold}, this has not closed it: run this again with a new --id")),
             None => error,
         };
     }

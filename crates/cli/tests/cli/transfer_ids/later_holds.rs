@@ -46,9 +46,28 @@ async fn an_earlier_holds_closing_is_not_reported_as_that_of_a_later_one() {
     assert_eq!(balance(&cluster, 2).await, 10);
 }
 
+/// Bug S701.
 #[tokio::test]
-#[should_panic(expected = "the void of a posted hold succeeded")]
-async fn known_bug_s706_a_void_is_not_told_that_an_old_posted_hold_was_released() {
+async fn the_first_closings_date_does_not_release_a_later_hold() {
+    let cluster = at_level(7).await;
+    let [payer, payee, _] = banks(&cluster);
+    let id = Uuid::new_v4();
+    let void = held_now(1, 2, id).void();
+    let void = void.named_by_date(Uuid::new_v4(), SystemTime::now());
+    payer.pay(held_now(1, 2, id)).await.unwrap();
+    let voided_at = payer.pay(void.clone()).await.unwrap();
+    forget(&cluster).await;
+    assert_eq!(payer.pay(void.clone()).await.unwrap(), voided_at);
+
+    payer.pay(held_now(1, 2, id)).await.unwrap();
+    assert_eq!(outcome(&payer, void.clone()).await, Outcome::IdUnverifiable);
+    payee.pay(held_now(1, 2, id).post(5)).await.unwrap();
+    assert_eq!(outcome(&payer, void).await, Outcome::IdUnverifiable);
+}
+
+/// Bug S706.
+#[tokio::test]
+async fn a_void_is_not_told_that_an_old_posted_hold_was_released() {
     let cluster = at_level(7).await;
     let [payer, payee, _] = banks(&cluster);
     let id = Uuid::new_v4();
@@ -59,12 +78,7 @@ async fn known_bug_s706_a_void_is_not_told_that_an_old_posted_hold_was_released(
     payer.pay(held_now(1, 2, id)).await.unwrap();
     payee.pay(held_now(1, 2, id).post(5)).await.unwrap();
     forget(&cluster).await;
-    let told = outcome(&payer, void).await;
-    assert_ne!(
-        told,
-        Outcome::Accepted,
-        "the void of a posted hold succeeded"
-    );
+    assert_eq!(outcome(&payer, void).await, Outcome::IdUnverifiable);
 }
 
 #[tokio::test]

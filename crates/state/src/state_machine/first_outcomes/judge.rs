@@ -1,6 +1,6 @@
 //! Compares transfers with the earlier uses of their IDs. It reads nothing.
 
-use mendlog_base::Position;
+use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{Annex, Caller, IdOwner, Outcome, Terms, Transfer, TransferKind};
 
 use crate::{Entry, FirstUse};
@@ -9,6 +9,7 @@ use crate::{Entry, FirstUse};
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Use {
     pub position: Position,
+    pub time: Timestamp,
     pub sender: Option<Caller>,
     pub transfer: Transfer,
     pub outcome: Outcome,
@@ -122,6 +123,7 @@ impl Asked<'_> {
                 let has_attachment = transfer.loaded || entry.attachment() == self.annex.attachment;
                 let found = Use {
                     position: entry.position,
+                    time: entry.time,
                     sender: entry.sender(),
                     transfer,
                     outcome: *outcome,
@@ -171,6 +173,15 @@ impl Asked<'_> {
         let holder = holder.map(|it| it.position);
         let counts = |it: &Use| has_name(it) || !has_own_attempt && Some(it.position) >= holder;
         self.uses = uses.into_iter().filter(counts).collect();
+    }
+
+    /// Drops the uses under other names from before the last entry that took the ID.
+    pub fn drop_before_holder(&mut self) {
+        let mut uses = std::mem::take(&mut self.uses);
+        let holder = uses.iter().rfind(|it| it.outcome != Outcome::DuplicateId);
+        let holder = holder.map(|it| it.position);
+        uses.retain(|it| self.has_name_of(&it.transfer) || Some(it.position) >= holder);
+        self.uses = uses;
     }
 
     /// Whether any transfer was accepted under this one's name.
@@ -326,6 +337,7 @@ mod tests {
             .zip(1..)
             .map(|(&(is_same, outcome), at)| Use {
                 position: Position(at),
+                time: Timestamp(at),
                 sender: Some(Caller::Operator),
                 transfer,
                 outcome,

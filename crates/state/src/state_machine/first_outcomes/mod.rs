@@ -6,6 +6,7 @@
 //! what the uses mean. `promise` keeps back whatever the ledger would not hold to.
 
 mod judge;
+mod later_holds;
 mod promise;
 mod search;
 
@@ -60,7 +61,7 @@ impl StateMachine {
                 uses.filter_map(|(nth, it)| Some((nth, it?))).collect()
             }
         };
-        self.withhold_unless_final(position, question, &asked, &mut repeats)?;
+        self.withhold_unless_final(position, question, &asked, &mut repeats, &mut search)?;
         let unsearched = search.unsearched;
         let sweeps = repeats.iter();
         let sweeps = sweeps.filter_map(|&(nth, it)| Some((nth, asked[nth].moved_by(it)?)));

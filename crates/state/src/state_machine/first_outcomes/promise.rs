@@ -6,8 +6,7 @@
 //! A post is the exception. Both banks and the operator may post one hold, each under any ID, so only the end of the
 //! hold frees its payer. No answer about a post does, and a check calls no post refused while its hold is open.
 //!
-//! A post or void names its hold only by ID and accounts. So "already posted" and "already released" are withheld
-//! if a later hold has those too.
+//! "Already posted" and "already released" are withheld if a [later hold](super::later_holds) may be meant.
 
 use mendlog_base::{Level, Position};
 use mendlog_ledger::{Caller, IdOwner, Outcome, TransferKind};
@@ -15,8 +14,9 @@ use mendlog_store::Damage;
 
 use super::chains;
 use super::judge::Asked;
+use super::search::Search;
 use crate::state_machine::protection::Protection;
-use crate::{Entry, FirstOutcomes, FirstUse, Found, Repeat, Stage, StateMachine};
+use crate::{FirstOutcomes, FirstUse, Repeat, Stage, StateMachine};
 
 impl StateMachine {
     /// Replaces each of `repeats` that would free its sender, unless that is safe. Each member of a chain is
@@ -27,11 +27,14 @@ impl StateMachine {
         question: &FirstOutcomes,
         asked: &[Asked],
         repeats: &mut [Repeat],
+        search: &mut Search,
     ) -> Result<(), Damage> {
         for (nth, told) in repeats.iter_mut() {
             let asked = &asked[*nth];
             let verdict = match (*told, &question.stage) {
-                (FirstUse::Same(first, Outcome::Accepted), _) => self.verdict_on_paid(asked, first),
+                (FirstUse::Same(first, Outcome::Accepted), _) => {
+                    search.verdict_on_paid(asked, first)
+                }
                 _ if !told.frees_sender() => continue,
                 (_, Stage::Logged(..)) => self.verdict_on_logged(position, asked, *told),
                 (_, Stage::Unsent { .. }) => self.verdict_on_unsent(asked, *told),
@@ -52,61 +55,6 @@ impl StateMachine {
             }
         }
         Ok(())
-    }
-
-    /// The same transfer was accepted at `first`, but a post or void may now be meant for another hold.
-    fn verdict_on_paid(&self, asked: &Asked, first: Position) -> Result<FirstUse, Damage> {
-        Ok(match self.may_mean_later_hold(asked, first)? {
-            true => FirstUse::InDoubt(first, Outcome::Accepted),
-            false => FirstUse::Same(first, Outcome::Accepted),
-        })
-    }
-
-    /// Whether the transfer would close a hold that was placed after `first`, and is open or in the ID window.
-    fn may_mean_later_hold(&self, asked: &Asked, first: Position) -> Result<bool, Damage> {
-        let transfer = &asked.transfer;
-        let Some(hold) = transfer.kind.closes() else {
-            return Ok(false);
-        };
-        // A copy with the first one's date was made before any later hold.
-        let mut dates = asked.uses.iter().filter(|it| it.position == first);
-        if transfer.created_at.is_some()
-            && dates.any(|it| it.transfer.created_at == transfer.created_at)
-        {
-            return Ok(false);
-        }
-        let (_, (deadline, payer)) =
-            self.with_ledger(|it| (it.deadline_for(transfer), it.bank_of(transfer.debit)));
-        // An ID with a date in it is too old to be held again once it is forgotten.
-        if deadline.is_some() || hold.date().is_some() {
-            return Ok(deadline.is_some());
-        }
-        let is_later_hold = |entry: &Entry| {
-            let Some((operation, Outcome::Accepted)) = &entry.result else {
-                return false;
-            };
-            (first..asked.last).contains(&entry.position)
-                && operation.as_transfer().is_some_and(|it| {
-                    matches!(
-                        it.kind,
-                        TransferKind::Hold { .. } | TransferKind::FirmHold { .. }
-                    ) && (it.debit, it.credit) == (transfer.debit, transfer.credit)
-                })
-        };
-        for sender in payer
-            .map(Caller::Bank)
-            .into_iter()
-            .chain([Caller::Operator])
-        {
-            let (_, found) = self.transfers(asked.caller, Some(sender), &[hold], false)?;
-            let Found::Transfers(entries, _) = found else {
-                unreachable!("a look-up returns its own kind of result");
-            };
-            if entries.iter().any(is_later_hold) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// Logging a duplicate has made it final, unless its record says otherwise.

@@ -237,9 +237,20 @@ impl Search<'_> {
             let too_old = it.uses.iter().filter(|it| it.outcome == Outcome::TooOld);
             let earlier = too_old
                 .filter_map(|earlier| earlier.transfer.created_at.filter(|_| it.is_duplicate()));
-            let date = old_date(id.date().into_iter().chain(created_at).chain(earlier).min())?;
+            let date = id
+                .date()
+                .into_iter()
+                .chain(created_at)
+                .chain(earlier)
+                .min()?;
+            let start = before(date, MAX_DATE_LEAD);
+            // Once the date has left the ID window, a retry searches from `start`. If nothing has settled the
+            // answer yet, this must find the same uses now.
+            let is_unsettled =
+                it.outcome.is_some() && id.date().is_none() && it.may_never_have_run();
+            old_date(Some(if is_unsettled { start } else { date }))?;
             let may_be_forgotten = id.date().is_some() || forgotten.random.is_some();
-            (may_be_forgotten && remains(it)).then(|| before(date, MAX_DATE_LEAD)..=forgotten.until)
+            (may_be_forgotten && remains(it)).then_some(start..=forgotten.until)
         };
         for span in NEAR_SPANS {
             self.find_paid_near_dates(sender, &mut wanted, span, after_date)?;
@@ -303,6 +314,17 @@ impl Search<'_> {
         Ok(())
     }
 
+    /// Adds the uses by `sender` that the index has. Returns when that sender's forgotten random IDs were logged.
+    pub fn find_remembered(
+        &self,
+        sender: Caller,
+        asked: &mut Asked,
+    ) -> Result<Option<RangeInclusive<Timestamp>>, Damage> {
+        Ok(self
+            .find_in_use(sender, &mut [asked])?
+            .and_then(|it| it.random))
+    }
+
     /// Looks the IDs up in the index. Returns where any others are, unless it has all of history.
     fn find_in_use(
         &self,
@@ -353,6 +375,8 @@ impl Search<'_> {
             }
             let start = before(end, step).max(*times.start());
             self.find_during(sender, &mut orphans, start..=end, bears_on)?;
+            // How much else a step finds depends on where the ID window is now.
+            orphans.iter_mut().for_each(|it| it.drop_before_holder());
             if start == *times.start() {
                 return Ok(());
             }
@@ -424,7 +448,7 @@ impl Search<'_> {
     }
 
     /// Searches a stretch of history that no date has narrowed.
-    fn find_throughout(
+    pub fn find_throughout(
         &mut self,
         sender: Caller,
         wanted: &mut [&mut Asked],

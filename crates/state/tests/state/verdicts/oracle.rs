@@ -235,29 +235,10 @@ impl Oracle {
         };
         for ((old, new), nth) in old.iter().zip(new).zip(0..) {
             let frees = |it: &Option<FirstUse>| it.is_some_and(FirstUse::frees_sender);
-            let may_differ = frees(old) && frees(new) && self.was_used_early(first + nth)
-                || self.finds_more(first + nth, *new, frees(old) && frees(new));
+            let may_differ = frees(old) && frees(new) && self.was_used_early(first + nth);
             let is_right = old == new || !old.is_some_and(is_definite) || may_differ;
             self.ensure(is_right, "a retry gets another answer");
         }
-    }
-
-    /// Whether `told` names a use from behind an entry that was never judged, which is only another refusal or has
-    /// another name. History is searched from an hour before a date, and this test's window is far shorter, so a
-    /// later search can meet more such uses.
-    fn finds_more(&self, position: Position, told: Option<FirstUse>, is_refusal: bool) -> bool {
-        let at = |position| self.log.iter().find(|it| it.position == position).unwrap();
-        let Some(FirstUse::Same(found, _) | FirstUse::Conflict(Some((found, _)))) = told else {
-            return false;
-        };
-        let asked = &at(position).transfer;
-        let is_unjudged = |it: &Logged| {
-            it.transfer.id == asked.id
-                && (found..=position).contains(&it.position)
-                && (it.outcome == Outcome::TooOld || !self.is_open(it.transfer.debit))
-        };
-        let has_other_name = !has_name_of(&at(found).transfer, asked);
-        (is_refusal || has_other_name) && self.log.iter().any(is_unjudged)
     }
 
     /// Whether the ID at `position` has been used on an account that was opened only later. That use then

@@ -420,7 +420,7 @@ fn a_refusal_is_not_replaced_by_a_payment_under_a_later_date() {
 }
 
 impl Round<'_> {
-    /// Retries the last write, without the oracle, which allows the two changes below.
+    /// Retries the last write, without the oracle, which allows a change after an account is opened.
     fn assert_retry_gets_its_first_answer(&self) {
         let write = self.writes.last().unwrap();
         let told = self.ask(&write.request, &write.stage);
@@ -428,9 +428,9 @@ impl Round<'_> {
     }
 }
 
+/// Bug S692.
 #[test]
-#[should_panic(expected = "the retry names another use")]
-fn known_bug_s692_a_retry_gets_its_first_answer_after_an_account_is_opened() {
+fn a_retry_gets_its_first_answer_after_an_account_is_opened() {
     at_level(Level::NEWEST, |round| {
         // Account 100 will be the payer's.
         let early = round.named_now(transfer(1, 100, 99));
@@ -448,9 +448,9 @@ fn known_bug_s692_a_retry_gets_its_first_answer_after_an_account_is_opened() {
     });
 }
 
+/// Bug S692.
 #[test]
-#[should_panic(expected = "the retry names another use")]
-fn known_bug_s692_a_retry_gets_its_first_answer_behind_an_entry_that_was_too_old() {
+fn a_retry_gets_its_first_answer_behind_an_entry_that_was_too_old() {
     at_level(Level::NEWEST, |round| {
         round.send(PAYER, round.named_now(transfer(1, 1, 99)), AccountNotFound);
         round.move_window(0);
@@ -459,6 +459,20 @@ fn known_bug_s692_a_retry_gets_its_first_answer_behind_an_entry_that_was_too_old
         round.send(PAYER, ahead, TooOld);
         round.send(PAYER, round.named_now(transfer(1, 1, 3)), DuplicateId);
         round.move_window(0);
+        round.assert_retry_gets_its_first_answer();
+    });
+}
+
+#[test]
+#[should_panic(expected = "the retry names another use")]
+fn known_bug_s692_a_banks_retry_does_not_name_a_use_on_an_account_that_is_opened_later() {
+    at_level(Level::NEWEST, |round| {
+        let millis = round.archived.rig.head().time.0 / 1_000_000;
+        let id = u128::from(millis) << 80 | 7 << 76 | 2 << 62;
+        round.send(OPERATOR, transfer(id, 100, 99), AccountNotFound);
+        round.move_window(0);
+        round.send(PAYER, transfer(id, 1, 3), TooOld);
+        round.operate(account(100));
         round.assert_retry_gets_its_first_answer();
     });
 }
