@@ -34,8 +34,9 @@ async fn a_file_that_a_bank_and_the_operator_both_run_is_paid_once() {
     let mut files = Vec::new();
     for order in [["bank-1", "operator"], ["operator", "bank-1"]] {
         let with_id = format!(
-            "id,from,to,amount,reference\n{},1,2,1,007x\n",
-            Uuid::new_v4()
+            "id,from,to,amount,reference\n{},1,2,1,007x by {}\n",
+            Uuid::new_v4(),
+            order[0]
         );
         files.push((order, String::new(), with_id));
         let name = format!("--name by-{}", order[0]);

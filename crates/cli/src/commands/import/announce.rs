@@ -28,8 +28,13 @@ struct Part {
 }
 
 /// Logs what later runs need to find this one, unless no line is left to run. Fails if another
-/// sender has begun the file, or claimed one of its lines.
-pub async fn announce(client: &Client, file: &Comparison<'_>, uses: &Uses) -> Result {
+/// sender has begun the file, or claimed one of its lines. The lines at the indexes in `closed` have run too.
+pub async fn announce(
+    client: &Client,
+    file: &Comparison<'_>,
+    uses: &Uses,
+    closed: &HashSet<usize>,
+) -> Result {
     let lines = &file.lines.items;
     if lines.iter().all(|it| uses.of(it.id).is_some()) {
         return Ok(());
@@ -41,7 +46,7 @@ pub async fn announce(client: &Client, file: &Comparison<'_>, uses: &Uses) -> Re
     for (bank, mut indexes) in senders.by_bank(lines) {
         indexes.retain(|it| !cancelled.contains(it));
         let mut unsent = indexes.clone();
-        unsent.retain(|&it| uses.of(lines[it].id).is_none());
+        unsent.retain(|it| uses.of(lines[*it].id).is_none() && !closed.contains(it));
         if unsent.is_empty() {
             continue;
         }

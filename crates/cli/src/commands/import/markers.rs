@@ -82,6 +82,13 @@ pub fn claim_on_line(line: &Transfer) -> Transfer {
     claim(&Transfer { id, ..line.clone() })
 }
 
+/// Says, by its hold, that a file with no name gives the ID `line` to a line with these `contents`. See
+/// [`copies`](super::copies).
+pub fn of_contents(contents: blake3::Hash, slot: u64, line: Uuid) -> Transfer {
+    let id = marker(&format!("contents {slot},{contents}")).id;
+    refused_void(line, "claim of mendlog import").with_id(id)
+}
+
 /// Says that its sender is about to run this `version` of a file. See [`turns`](super::turns).
 pub fn turn(subject: &str, slot: u64, version: Uuid) -> Transfer {
     let id = marker(&format!("turn {slot},{subject}")).id;

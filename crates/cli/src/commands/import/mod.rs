@@ -6,6 +6,7 @@
 
 mod amount_comma;
 mod announce;
+mod copies;
 pub(super) mod derived_id;
 mod earlier;
 mod held_back;
@@ -23,6 +24,7 @@ mod turns;
 mod uses;
 
 use std::cell::RefCell;
+use std::collections::HashSet;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -143,8 +145,10 @@ pub async fn run(args: Args) -> Result {
             }
             let mut uses = Uses::new(&client, senders);
             let (repeats, refused) = file.check(&client, &mut uses).await?;
-            announce::announce(&client, &file, &uses).await?;
+            let closed = closed_by_others(&client, &file, &uses).await?;
+            announce::announce(&client, &file, &uses, &closed).await?;
             turns.take(&uses).await?;
+            copies::check(&client, &file, &uses).await?;
             announce::count_repeats(&client, &file, &repeats).await?;
             let refused = RefCell::new(refused);
             // Without the incarnation, a fenced line means that the file was not meant as a resend.
@@ -198,6 +202,51 @@ fn report_form(args: &Args, lines: usize) -> Result {
 /// The results of the lines of one request.
 type Written = Result<Vec<WriteResult>>;
 
+/// The lines in `range`, as they are sent.
+async fn to_send(
+    client: &Client,
+    file: &Comparison<'_>,
+    uses: &Uses,
+    range: Range<usize>,
+) -> Vec<Transfer> {
+    let mut lines = Vec::from_iter(range.map(|index| file.to_send(index)));
+    hold_references::fill(client, uses, &mut lines).await;
+    lines
+}
+
+/// The indexes of the posts and voids that have been accepted although `uses` has no sign of it, because the payee's
+/// bank sent them. They will never be sent again, so they need no claim, and yield to none.
+async fn closed_by_others(
+    client: &Client,
+    file: &Comparison<'_>,
+    uses: &Uses,
+) -> Result<HashSet<usize>> {
+    let is_claimed = |line: &Transfer| {
+        line.kind.hold_id().is_some()
+            && uses.of(line.id).is_none()
+            && uses.senders().bank_of(line.debit).is_some()
+    };
+    let mut closed = HashSet::new();
+    let mut done = 0;
+    while done < file.lines.items.len() {
+        let items = next_request(&file.lines.items[done..]);
+        let range = done..done + items.len();
+        done = range.end;
+        if items.iter().any(is_claimed) {
+            let lines = to_send(client, file, uses, range.clone()).await;
+            let receipts = range.zip(uses.receipts(&lines).await?);
+            let accepted =
+                receipts.filter(|it| it.1.is_some_and(|it| it.outcome == Outcome::Accepted));
+            closed.extend(
+                accepted
+                    .map(|it| it.0)
+                    .filter(|&it| uses.of(file.lines.items[it].id).is_none()),
+            );
+        }
+    }
+    Ok(closed)
+}
+
 /// Sends the chains in `range` that have not run, and returns a result for every line in it.
 async fn write_transfers(
     client: &Client,
@@ -207,8 +256,7 @@ async fn write_transfers(
     submit: &impl AsyncFn(Vec<Transfer>) -> Written,
     range: Range<usize>,
 ) -> Written {
-    let mut lines = Vec::from_iter(range.clone().map(|index| file.to_send(index)));
-    hold_references::fill(client, uses, &mut lines).await;
+    let lines = to_send(client, file, uses, range.clone()).await;
     let earlier = uses.receipts(&lines).await?;
     let unsent = lines
         .into_iter()

@@ -132,7 +132,7 @@ impl Summary {
             return Some(error
                 .help("do not pay them under new IDs, since the ledger could still pay them")
                 .help("ask again with their first dates: put those under created_at, and run the file again; `mendlog lookup ID` shows each")
-                .help("but give a new ID to a post or void that is meant for a later hold, since its first date asks about the earlier hold")
+                .help("but give a new ID to a post or void that is meant for a later hold")
                 .exit(Exit::NoAnswer));
         }
         let conflicts = about(

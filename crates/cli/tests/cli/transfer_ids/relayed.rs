@@ -246,9 +246,9 @@ async fn an_import_finds_the_other_banks_post_after_the_id_window() {
     assert!(ran.assert_ok().contains("1 accepted earlier"));
 }
 
+/// Bug S694.
 #[tokio::test]
-#[should_panic(expected = "a paid post is said not to have run")]
-async fn known_bug_s694_the_operator_repeats_a_file_of_posts_that_both_banks_have_run() {
+async fn the_operator_repeats_a_file_of_posts_that_both_banks_have_run() {
     let cluster = at_level(6).await;
     let file = file_of_a_post(&cluster).await;
     for bank in ["bank-2", "bank-1"] {
@@ -264,16 +264,74 @@ async fn known_bug_s694_the_operator_repeats_a_file_of_posts_that_both_banks_hav
     assert!(ran.assert_ok().contains("1 accepted earlier"));
 }
 
+/// A file that pays these invoices from account 1, each under a new ID.
+fn invoices(numbers: impl IntoIterator<Item = u32>) -> String {
+    let line = |number| format!("{},1,2,1,Invoice {number}\n", new_transfer_id());
+    let lines = String::from_iter(numbers.into_iter().map(line));
+    format!("id,from,to,amount,reference\n{lines}")
+}
+
+/// Bug K207.
 #[tokio::test]
-#[should_panic(expected = "the file is paid twice")]
-async fn known_bug_k207_a_file_with_no_name_is_not_paid_again_under_new_ids() {
+async fn a_file_with_no_name_is_not_paid_again_under_new_ids() {
     let cluster = at_level(6).await;
-    for _ in 0..2 {
-        let id = new_transfer_id();
-        let file = format!("id,from,to,amount,reference\n{id},1,2,5,Invoice 88\n");
-        import(&cluster, "bank-1", "", &file);
+    for (first, number) in [("bank-1", 88), ("operator", 89)] {
+        let file = invoices([number]);
+        import(&cluster, first, "", &file).assert_ok();
+        for sender in ["bank-1", "operator"] {
+            import(&cluster, sender, "", &invoices([number])).assert_fails(2, "a new --name");
+            import(&cluster, sender, "", &file).assert_ok();
+        }
     }
-    assert!(balance(&cluster, 2).await < 10, "the file is paid twice");
+    assert_eq!(balance(&cluster, 2).await, 2);
+    import(&cluster, "bank-1", "--name again", &invoices([88])).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 3);
+}
+
+#[tokio::test]
+async fn a_file_with_no_name_is_known_although_it_was_edited_but_may_share_a_few_lines() {
+    let cluster = at_level(7).await;
+    import(&cluster, "bank-1", "", &invoices(0..60)).assert_ok();
+    let corrected = (0..60).map(|it| if it == 3 { 1000 } else { it });
+    let edited = [
+        invoices((0..60).rev()),
+        invoices(0..600),
+        invoices(corrected),
+    ];
+    for file in edited {
+        import(&cluster, "bank-1", "", &file).assert_fails(2, "a new --name");
+    }
+    import(&cluster, "bank-1", "", &invoices([0, 2001, 2002])).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 63);
+}
+
+#[tokio::test]
+async fn a_refused_line_is_paid_once_under_a_new_id() {
+    let cluster = at_level(7).await;
+    run_as(&cluster, "operator", "account freeze 1").assert_ok();
+    import(&cluster, "bank-1", "", &invoices([88])).assert_fails(3, "frozen");
+    run_as(&cluster, "operator", "account unfreeze 1").assert_ok();
+    import(&cluster, "bank-1", "", &invoices([88])).assert_ok();
+    import(&cluster, "bank-1", "", &invoices([88])).assert_fails(2, "was accepted");
+    assert_eq!(balance(&cluster, 2).await, 1);
+}
+
+#[tokio::test]
+async fn copies_of_a_file_that_run_at_once_pay_once() {
+    let cluster = at_level(7).await;
+    for round in 0..5 {
+        let runs = [(0, "bank-1"), (1, "bank-1"), (2, "operator")].map(|(nth, sender)| {
+            fs::write(cluster.root().join(format!("{nth}.csv")), invoices([round])).unwrap();
+            let line = format!(
+                "import {nth}.csv --tls-ca certs/ca.pem --tls-cert certs/{sender}.pem --tls-key certs/{sender}.key"
+            );
+            cluster.command().args(line.split(' ')).spawn().unwrap()
+        });
+        let mut codes = runs.map(|mut it| it.wait().unwrap().code());
+        codes.sort_unstable();
+        assert_eq!(codes, [0, 2, 2].map(Some));
+    }
+    assert_eq!(balance(&cluster, 2).await, 5);
 }
 
 /// Bug S698.
