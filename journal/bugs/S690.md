@@ -20,4 +20,4 @@ Load and a second view change were the first guesses, and both were wrong. On tw
 
 **Test.** The same test, unchanged. It fails without the fix only by chance.
 
-**Also seen.** For a replica that gives the minimal status, `mendlog status` prints an empty version, and says that it was started without `--archive`. That was not fixed.
+**Also seen.** For a replica that gives the minimal status, `mendlog status` prints an empty version, and says that it was started without `--archive`. That is [S740](S740.md).

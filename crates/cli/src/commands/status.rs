@@ -67,6 +67,14 @@ pub struct Report {
     pub cause: Cause,
 }
 
+impl Report {
+    /// The replica's status, unless it is the minimal one, whose role, positions and lists say nothing. A replica that
+    /// may have missed a denial shows only that to all but the operator.
+    fn full_status(&self) -> Option<&GetStatusResponse> {
+        self.status.as_ref().filter(|it| !it.version.is_empty())
+    }
+}
+
 /// One line of `--json`. Each has the same verdict, so that a script can read any of them.
 #[derive(Serialize)]
 struct Line<'a> {
@@ -108,7 +116,12 @@ pub async fn run(args: Args) -> Result {
                 "if --addresses gives all of them, they are choosing one: ask again in a moment"
             }
         };
-        Error::new("none of these replicas is the primary").help(help)
+        let is_minimal = |it: &Report| it.status.is_some() && it.full_status().is_none();
+        match reports.iter().any(is_minimal) {
+            true => Error::new("none of these replicas says that it is the primary")
+                .help("ask again in a moment, or with the operator's certificate"),
+            false => Error::new("none of these replicas is the primary").help(help),
+        }
     } else {
         return Ok(());
     };
@@ -144,7 +157,17 @@ pub async fn await_spare(
 pub fn verdict(reports: &[Report]) -> Verdict {
     let statuses = reports.iter().flat_map(|report| &report.status);
     let seats = statuses.clone().map(|it| it.replicas).max().unwrap_or(0);
-    Verdict::of(seats, &Vec::from_iter(statuses.map(ReplicaReport::from)))
+    // A minimal status has a replica's trouble, but does not show that it is not the primary.
+    let telling = reports.iter().filter_map(|report| {
+        let in_trouble = report.status.as_ref().filter(|it| !it.trouble.is_empty());
+        report.full_status().or(in_trouble)
+    });
+    let telling = Vec::from_iter(telling.map(ReplicaReport::from));
+    let mut verdict = Verdict::of(seats, &telling);
+    if telling.is_empty() && statuses.count() > 0 {
+        verdict.summary = "not known: no replica has shown its full status".into();
+    }
+    verdict
 }
 
 /// The highest position that any replica knows to be committed.
@@ -327,7 +350,7 @@ pub fn place(status: &GetStatusResponse, member: &MemberStatus) -> &'static str 
 /// offers. The replicas are listed only if their builds differ.
 fn versions(reports: &[Report]) -> Vec<String> {
     let mut builds = BTreeMap::<String, BTreeSet<u32>>::new();
-    for status in reports.iter().flat_map(|report| &report.status) {
+    for status in reports.iter().filter_map(Report::full_status) {
         let wire = match (status.oldest_wire_version, status.newest_wire_version) {
             (oldest, newest) if oldest == newest => format!("wire version {newest}"),
             (oldest, newest) => format!("wire versions {oldest} and {newest}"),
@@ -402,7 +425,7 @@ fn archive_lines(reports: &[Report]) -> Vec<String> {
     let mut stores = BTreeMap::<&str, Vec<(u32, &StoreStatus)>>::new();
     let mut without = BTreeSet::new();
     let mut with = BTreeSet::new();
-    for status in reports.iter().flat_map(|report| &report.status) {
+    for status in reports.iter().filter_map(Report::full_status) {
         match status.archive.stores.is_empty() {
             true => without.insert(status.replica),
             false => with.insert(status.replica),
@@ -548,9 +571,12 @@ pub fn mismatches(reports: &[Report]) -> Vec<String> {
 }
 
 fn row(report: &Report) -> [String; 11] {
-    let Some(status) = &report.status else {
+    let Some(status) = report.full_status() else {
         let mut row = std::array::from_fn(|_| "-".into());
         (row[0], row[2]) = (report.address.clone(), "no answer".into());
+        if let Some(minimal) = &report.status {
+            (row[1], row[2]) = (minimal.replica.to_string(), "not shown".into());
+        }
         return row;
     };
     let role = match status.role.as_known() {
@@ -592,8 +618,13 @@ fn remarks(status: &GetStatusResponse) -> Vec<String> {
     let trouble = Some(status.trouble.clone()).filter(|trouble| !trouble.is_empty());
     let key_error = (!status.receipt_key_error.is_empty())
         .then(|| format!("cannot use its receipt key: {}", status.receipt_key_error));
+    let is_minimal = status.version.is_empty().then(|| {
+        "it shows its full status only to the operator, until it has heard from a majority"
+            .to_owned()
+    });
     catch_up
         .into_iter()
+        .chain(is_minimal)
         .chain(trouble)
         .chain(status.warnings.iter().chain(&status.notices).cloned())
         .chain(key_error)
@@ -621,6 +652,7 @@ mod tests {
             status: Some(GetStatusResponse {
                 replica,
                 replicas: 3,
+                version: "0.7.0".into(),
                 role: role.into(),
                 applied_position: 9,
                 durable_position,
@@ -633,6 +665,36 @@ mod tests {
             report(1, Role::ROLE_BACKUP, 9),
             report(2, Role::ROLE_BACKUP, durable_at_2),
         ]
+    }
+
+    #[test]
+    fn a_minimal_status_is_not_read_as_a_full_one() {
+        let mut reports = reports(9, 0);
+        for status in reports.iter_mut().flat_map(|it| &mut it.status) {
+            status.archive.get_or_insert_default().stores = vec![StoreStatus::default()];
+        }
+        let mut hide = |replica: u32| {
+            reports[replica as usize].status = Some(GetStatusResponse {
+                replica,
+                replicas: 3,
+                role: Role::ROLE_RECOVERING.into(),
+                ..Default::default()
+            });
+            describe(&verdict(&reports), &reports)
+        };
+        for (replica, summary) in [(2, "serving"), (0, "not known"), (1, "not known")] {
+            let said = hide(replica);
+            assert!(said.starts_with(summary), "{said}");
+            assert!(said.contains("only to the operator"), "{said}");
+            for untrue in [
+                "--archive",
+                "version: ,",
+                "recovering",
+                "no replica answered",
+            ] {
+                assert!(!said.contains(untrue), "{said}");
+            }
+        }
     }
 
     #[test]
