@@ -309,7 +309,10 @@ class Client:
         attempts = Attempts(self._route, ITEMS_PER_ENTRY)
         answer = attempts.call("GetLogPosition", request, api.GetLogPositionResponse)
         if answer.position_at_time >= answer.position:
-            raise Invalid("that time has not come yet: nothing later has been logged, so entries can still get it")
+            raise Invalid(
+                "that time has not come yet, or the replica runs 0.6.0 and cannot tell: "
+                "nothing later has been logged, so entries can still get it"
+            )
         return answer.position_at_time
 
     def transfers(

@@ -21,6 +21,11 @@ impl ClientId {
         Self(u128::from(CHECKED) << 64 | u128::from(random))
     }
 
+    /// The client ID of the raises by which a replica's process has an older primary move the log's time.
+    pub fn marking_time(process: u64) -> Self {
+        Self(u128::from(u64::from_be_bytes(*b"timemark")) << 64 | u128::from(process))
+    }
+
     /// Whether it is from [`Self::after_early_ids_check`].
     pub fn has_checked_early_ids(self) -> bool {
         (self.0 >> 64) as u64 == CHECKED

@@ -2,12 +2,14 @@
 //!
 //! An entry gets its time before it commits, and a new primary's clocks may be behind. So neither a read index nor
 //! any clock shows that a time is final. A committed entry with a later time does, since the log's time never
-//! goes back. On an idle ledger, the replica asks the primary to log one.
+//! goes back. On an idle ledger, the replica asks the primary to log one. A primary of release 0.6.0 ignores that,
+//! so it is sent a raise to the level that the ledger already has.
 
 use std::collections::BTreeMap;
 
-use mendlog_base::{Head, Instant, Timestamp, View};
-use mendlog_ledger::Caller;
+use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
+use mendlog_ledger::{Caller, ClientId, Control, Operation, Request, RequestId};
+use mendlog_replica_api::config::TIME_MARK_INTERVAL;
 use mendlog_replica_api::context::Context;
 use mendlog_replica_api::message::{Body, CallId};
 use mendlog_state::{Answer, Found, NotFinal, Query, StateMachine};
@@ -24,6 +26,10 @@ pub(crate) struct FinalTimes {
     /// been reloaded may be behind it.
     read_index: u64,
     ask_at: Instant,
+    /// When the primary will have had long enough to answer the asking.
+    raise_at: Instant,
+    /// How many raises have been sent.
+    raises: u64,
 }
 
 impl FinalTimes {
@@ -61,6 +67,9 @@ impl FinalTimes {
             }
             Some(ahead) => NotFinal::Ahead(ahead),
             None => {
+                if self.waiting.is_empty() {
+                    self.raise_at = cx.now + 2 * TIME_MARK_INTERVAL;
+                }
                 self.read_index = self.read_index.max(applied.blocks);
                 self.waiting.insert((time, call.0), (caller, query));
                 return None;
@@ -86,7 +95,14 @@ impl FinalTimes {
     }
 
     /// Now and then, drops the reads that nobody waits for, and tells the primary of `view` about the rest.
-    pub fn poll(&mut self, cx: &mut Context, view: Option<View>, frontend: &mut Frontend) {
+    /// `is_older` says whether a replica may run the previous release.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        view: Option<View>,
+        frontend: &mut Frontend,
+        is_older: impl FnOnce(&Context, ReplicaId) -> bool,
+    ) {
         if self.waiting.is_empty() || !cx.due(self.ask_at) {
             return;
         }
@@ -97,14 +113,34 @@ impl FinalTimes {
             let gone = Rejection::Unavailable(Unavailability::Disconnected);
             frontend.answer(cx, CallId(call), Err(gone));
         }
-        if let Some((view, &(time, _))) = view.zip(self.waiting.keys().next()) {
-            let body = Body::ForwardChecked {
-                frontend: cx.boot,
-                revision: frontend.denials().revision(),
-                upper_bound: Some(time),
-                requests: Vec::new(),
-            };
-            cx.send(cx.members.primary_of(view), body);
+        let Some((view, &(time, call))) = view.zip(self.waiting.keys().next()) else {
+            return;
+        };
+        let primary = cx.members.primary_of(view);
+        let mut requests = Vec::new();
+        if cx.now >= self.raise_at && primary != cx.me && is_older(cx, primary) {
+            self.raise_at = cx.now + 2 * TIME_MARK_INTERVAL;
+            // The frontend drops a write's answer to a read's call.
+            requests.push((CallId(call), self.next_raise(cx)));
         }
+        let body = Body::ForwardChecked {
+            frontend: cx.boot,
+            revision: frontend.denials().revision(),
+            upper_bound: requests.is_empty().then_some(time),
+            requests,
+        };
+        cx.send(primary, body);
+    }
+
+    /// A request that changes nothing, and that every release logs.
+    fn next_raise(&mut self, cx: &Context) -> Request {
+        self.raises += 1;
+        let id = RequestId {
+            caller: Caller::Operator,
+            client: ClientId::marking_time(cx.boot.0),
+            number: self.raises,
+        };
+        let raise = Operation::Control(Control::RaiseLevel(cx.levels.in_force()));
+        Request::new(id, &[raise]).expect("a level is not 0")
     }
 }

@@ -1,9 +1,10 @@
 //! Tests that a read by time is answered only once nothing more can be logged with that time.
 
-use mendlog_base::Timestamp;
-use mendlog_ledger::{AccountId, Caller};
+use mendlog_base::{Level, Timestamp};
+use mendlog_ledger::{AccountId, Caller, Operation};
 use mendlog_replica::{Call, Reply};
-use mendlog_sim::{Clock, Cluster, Setup, millis, seconds, transfer};
+use mendlog_replica_api::message::Body;
+use mendlog_sim::{Clock, Cluster, Messages, Setup, millis, seconds, transfer};
 use mendlog_state::{Found, NotFinal, Query};
 
 use crate::fixtures::*;
@@ -63,6 +64,34 @@ fn an_idle_ledger_logs_one_entry_to_answer_and_then_none() {
     }
     assert_eq!(cluster.read(Query::PositionAt(time)), Found::Position(last));
     assert_eq!(cluster.run_for(seconds(5)).status(A).commit, last + 1);
+}
+
+/// Bug S712.
+#[test]
+fn an_idle_ledger_answers_beside_a_primary_that_ignores_the_asking() {
+    let mut cluster = Cluster::formatted(Setup::of(3));
+    cluster.install([A, B, C], Level::V6).start([A, B, C]);
+    let account = Operation::Account(mendlog_sim::account(1));
+    cluster.commit_all([account]);
+    let primary = cluster.primary();
+    let upgraded = (primary + 1) % 3;
+    cluster.stop([upgraded]).install([upgraded], Level::NEWEST);
+    let time = now(cluster.start([upgraded]).run_for(seconds(60)));
+    let end = cluster.status(primary).commit;
+
+    let forwarded = || Messages::of("forward");
+    let read = Call::Read(Caller::Operator, Query::PositionAt(time));
+    let call = cluster.hold(forwarded()).call(upgraded, read);
+    let mut heeded = cluster.run_for(millis(1500)).take_held(forwarded());
+    assert!(!cluster.is_answered(call));
+    heeded.retain(|it| matches!(&it.message.body, Body::ForwardChecked { requests, .. } if !requests.is_empty()));
+    let Ok(Reply::Read(answer)) = cluster.deliver(heeded).response(call) else {
+        panic!("the read failed");
+    };
+
+    assert_eq!(answer.found, Found::Position(end));
+    let status = cluster.heal().run_for(seconds(5)).status(primary);
+    assert_eq!((status.commit, status.level), (end + 1, Level::V6));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use mendlog_base::Level;
 use mendlog_replica_api::context::Context;
 use mendlog_state::Query;
 use mendlog_vsr::RoleInfo;
@@ -81,7 +82,12 @@ impl Requests {
             }
         }
         let view = replication.node().active_view();
-        self.final_times.poll(cx, view, &mut self.frontend);
+        let is_older = |cx: &Context, peer| {
+            let lacking = support.cluster.peers().not_offering(cx, Level::V7);
+            cx.levels.in_force() < Level::V7 && lacking.contains(peer)
+        };
+        self.final_times
+            .poll(cx, view, &mut self.frontend, is_older);
         self.reject_reads_without_room(cx, replication, support);
         if support.cluster.left_behind(cx).is_some() {
             self.frontend

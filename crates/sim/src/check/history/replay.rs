@@ -67,6 +67,14 @@ impl<'a> Replay<'a> {
                 {
                     self.run(Caller::Operator, &[raise], coverage).len()
                 }
+                (Some(id), Some((raise @ Operation::Control(Control::RaiseLevel(to)), _)))
+                    if id.client == mendlog_ledger::ClientId::marking_time(id.client.0 as u64) =>
+                {
+                    let is_idle = to <= self.model.level() && to < Level::V7;
+                    ensure!(is_idle, Guarantee::Once, "nobody asked for {entry:?}");
+                    self.model.note_request(id, entry.time);
+                    self.run(Caller::Operator, &[raise], coverage).len()
+                }
                 (Some(id), Some((first @ Operation::Control(Control::SetLimit(change)), _)))
                     if self.done < 2 && !self.history.writes.contains_key(&id) =>
                 {

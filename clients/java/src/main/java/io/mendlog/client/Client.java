@@ -399,7 +399,8 @@ public final class Client implements AutoCloseable {
         answer -> {
           Validation.require(
               answer.getPositionAtTime() < answer.getPosition(),
-              "that time has not come yet: nothing later has been logged, so entries can still get"
+              "that time has not come yet, or the replica runs 0.6.0 and cannot tell: nothing later"
+                  + " has been logged, so entries can still get"
                   + " it");
           return answer.getPositionAtTime();
         });
