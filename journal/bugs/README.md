@@ -942,10 +942,10 @@ The tests of 0.6.0 used the numbers from U1 again. A page with such a number has
 | [K201](K201.md) | Rolled-back machines pay without a silent store's payments | fixed |
 | [K205](K205.md) | A consent to a loss also covers later losses | fixed |
 | [K206](K206.md) | A plan missed a second log in old history | fixed |
-| [K207](K207.md) | `import` reported as paid a line that repeated a payment under a later date | open |
+| [K207](K207.md) | `import` reported as paid a line that repeated a payment under a later date | fixed |
 | [K208](K208.md) | `archive verify` called a store damaged that only denied access to the log | fixed |
 | [K209](K209.md) | Three messages gave a false reason | fixed |
-| [K211](K211.md) | Under the two-person rule, one operator can still run the cluster | open |
+| [K211](K211.md) | Under the two-person rule, one operator can still run the cluster | fixed |
 | [K215](K215.md) | An import exited with 2 and paid nothing, in two long runs with faults | fixed |
 | [S413](S413.md) | The signed leaf of a refused close of a cycle blames a counterparty | fixed |
 | [S414](S414.md) | The operator's look-up with no sender also gives a bank's refusal | fixed |
@@ -992,7 +992,7 @@ The tests of 0.6.0 used the numbers from U1 again. A page with such a number has
 | [S690](S690.md) | `mendlog dev --tls` said that it was ready before a bank could see the primary | fixed |
 | [S691](S691.md) | The undo of a restore is not refused if its ledger was opened with every store given up | fixed |
 | [S692](S692.md) | A retry can name another earlier use of its ID | open |
-| [S694](S694.md) | The operator cannot repeat a file of posts that the payee and then the payer have imported | open |
+| [S694](S694.md) | The operator cannot repeat a file of posts that the payee and then the payer have imported | fixed |
 | [S695](S695.md) | A recovery that loses nothing closes the ledger if an earlier restore gave up entries | open |
 | [S696](S696.md) | A restore keeps only about 130,000 of the refusals that it cuts off | open |
 | [S697](S697.md) | Just after a recovery, `archive verify` said that the kept log was not in the ledger | fixed |
@@ -1003,12 +1003,13 @@ The tests of 0.6.0 used the numbers from U1 again. A page with such a number has
 | [S703](S703.md) | `post` and `void` report the fate of another sender's old hold | fixed |
 | [S704](S704.md) | The advice for a loaded leg returns the wrong leg | fixed |
 | [S705](S705.md) | `TooOld` does not say that a post's hold is open | fixed |
-| [S706](S706.md) | A closing gets an earlier hold's success once the later hold has left the window too | open |
+| [S706](S706.md) | A closing gets an earlier hold's success once the later hold has left the window too | fixed |
 | [S710](S710.md) | `open` succeeded after a load that failed while it checked its files | fixed |
-| [S711](S711.md) | 0.6.0's searches get loaded payments from before their range | open |
-| [S712](S712.md) | Reads by time waited beside a primary of 0.6.0, and `position-at` called a past time a future one | a limit |
-| [S713](S713.md) | A load that 0.6.0 began could not be repeated if a quoted reference had padding | a limit |
+| [S711](S711.md) | 0.6.0's searches get loaded payments from before their range | fixed |
+| [S712](S712.md) | Reads by time waited beside a primary of 0.6.0, and `position-at` called a past time a future one | fixed |
+| [S713](S713.md) | A load that 0.6.0 began could not be repeated if a quoted reference had padding | fixed |
 | [S720](S720.md) | `import` would not cancel a line that another sender had claimed | fixed |
 | [S721](S721.md) | The steps after a restore brought back a hold that the other sender had voided | fixed |
 | [S722](S722.md) | One silent bank stopped all the operator's resends | fixed |
 | [S608](S608.md) | A test of a restore under load set no marks | fixed |
+| [S740](S740.md) | `status` took a minimal status for a full one | fixed |

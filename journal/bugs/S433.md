@@ -17,6 +17,8 @@ Release 0.5.0 marks the refusal only by its words, so those are now frozen.
 | Make every `INVALID_ARGUMENT` after a lost answer unknown | A request that really is malformed could never be resolved, nor could the payments that were merged with it |
 | Always try the next replica | Against a cluster of 0.5.0, one newer transfer would hold up those merged with it until the deadline |
 
+Those words cannot be deleted with the support for 0.5.0, because 0.6.0 has no other mark for that refusal either.
+
 **What remains.** Such a standby does not stop by itself, and 0.5.0 also calls a repeat of [a long loaded hold](S370.md) invalid, in other words. Only a ledger at level 6 has such holds, so that needs the forgotten standby.
 
 **Tests.** `an_older_replicas_refusal_says_nothing_of_an_earlier_attempt`, and one of the same name for each of the other clients.

@@ -7337,7 +7337,9 @@ type SearchLogRequest struct {
 	Since *uint64 `protobuf:"varint,7,opt,name=since,proto3,oneof" json:"since,omitempty"`
 	Until *uint64 `protobuf:"varint,8,opt,name=until,proto3,oneof" json:"until,omitempty"`
 	// Only entries after the first of these, and up to the second. For the next page, set them to the answer's
-	// `through_position` and `last_position`. Keep the times, since a load logs old transfers among new entries.
+	// `through_position` and `last_position`. A load logs old transfers among new entries, so keep the times on every page
+	// that follows one with a `last_position`. A first page that has none reads past those transfers, so that the times
+	// may be left out after it. If it cannot, it gets FAILED_PRECONDITION: give it a `last_position`, such as 2^63 - 1.
 	// If `after_position` is beyond the end of the log, the call gets FAILED_PRECONDITION.
 	AfterPosition uint64  `protobuf:"varint,9,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
 	LastPosition  *uint64 `protobuf:"varint,10,opt,name=last_position,json=lastPosition,proto3,oneof" json:"last_position,omitempty"`

@@ -81,6 +81,7 @@ const (
 //	comparing_stores    An Open must wait while the stores are compared with the log.
 //	stays_closed        An Open is refused for another cause.
 //	name_the_bank       The operator has asked about an ID that it has repeated for a bank. See GetTransfersRequest.
+//	second_operator     The two-person rule is in force, and only one operator has asked for a change to the cluster.
 type LedgerServiceClient interface {
 	// A bank may open accounts for itself, with no overdraft, in a currency in which it already has one,
 	// up to LIMIT_OWN_ACCOUNTS. From level 3, their numbers must be in its range: see SetAccountRange.
@@ -435,6 +436,7 @@ func (c *ledgerServiceClient) GetConsistency(ctx context.Context, in *GetConsist
 //	comparing_stores    An Open must wait while the stores are compared with the log.
 //	stays_closed        An Open is refused for another cause.
 //	name_the_bank       The operator has asked about an ID that it has repeated for a bank. See GetTransfersRequest.
+//	second_operator     The two-person rule is in force, and only one operator has asked for a change to the cluster.
 type LedgerServiceServer interface {
 	// A bank may open accounts for itself, with no overdraft, in a currency in which it already has one,
 	// up to LIMIT_OWN_ACCOUNTS. From level 3, their numbers must be in its range: see SetAccountRange.

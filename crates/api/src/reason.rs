@@ -19,15 +19,18 @@ pub enum Reason {
     StaysClosed,
     /// The operator has asked about an ID as its own, but has repeated it for a bank.
     NameTheBank,
+    /// The two-person rule is in force, and only one operator has asked for a change to the cluster.
+    SecondOperator,
 }
 
-const LABELS: [(Reason, &str); 6] = [
+const LABELS: [(Reason, &str); 7] = [
     (Reason::Fenced, "fenced"),
     (Reason::Level, "level"),
     (Reason::NoQuorumLeft, "no_quorum_left"),
     (Reason::ComparingStores, "comparing_stores"),
     (Reason::StaysClosed, "stays_closed"),
     (Reason::NameTheBank, "name_the_bank"),
+    (Reason::SecondOperator, "second_operator"),
 ];
 
 impl Reason {

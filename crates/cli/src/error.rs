@@ -133,7 +133,7 @@ impl Error {
                 .help("nothing has moved, and no ID is used; follow \"After a restore\" in docs/clients.md")
                 .help("unless you have done so, cancel your failed transfers and run `mendlog limits set --reconciled INCARNATION`; then send the rest again with --incarnation"),
             Precondition(why) if is(why, Reason::Level) => self.help("`mendlog status` shows the ledger's level, and the level that each replica offers"),
-            Precondition(why) if is(why, Reason::NoQuorumLeft) => self.exit(Exit::Refused),
+            Precondition(why) if is(why, Reason::NoQuorumLeft) || is(why, Reason::SecondOperator) => self.exit(Exit::Refused),
             Precondition(why) if is(why, Reason::NameTheBank) => self.help("give that bank's number as --sender, or `operator` for only what the operator sent first").exit(Exit::Usage),
             Precondition(_) => self,
             SearchTooLong { needs } => self

@@ -82,7 +82,8 @@ impl Client {
                 since: search.period.since.map(nanos_since_1970),
                 until: search.period.until.map(nanos_since_1970),
                 after_position: search.after_position,
-                last_position: search.last_position,
+                // This spares the replica from making a first page that a search without the times could follow.
+                last_position: search.last_position.or(Some(i64::MAX as u64)),
                 limit: search.limit,
                 ..Default::default()
             };

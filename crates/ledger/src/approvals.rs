@@ -58,6 +58,20 @@ impl Control {
             | Self::AllowDates { .. } => false,
         }
     }
+
+    /// Whether the two-person rule keeps this control out of the log unless a second operator
+    /// [consents](Approvals::has_consent). These can lose payments or admit a machine, but are acted on
+    /// without their outcomes, and so can be neither proposed nor logged as refused.
+    pub fn needs_consent(&self) -> bool {
+        matches!(
+            self,
+            Self::MemberAddress { .. }
+                | Self::MemberKey(_)
+                | Self::DropStore { cancel: false, .. }
+                | Self::AcceptArchiveLoss { .. }
+                | Self::Open { .. }
+        )
+    }
 }
 
 /// A request that waits for a second person.
@@ -94,6 +108,17 @@ impl Approvals {
     /// The proposals, oldest first.
     pub fn proposals(&self) -> impl Iterator<Item = &Proposal> {
         self.proposals.values()
+    }
+
+    /// Whether the operator with this name may change the cluster's members or stores. Under the rule, another
+    /// must have proposed to lift it. That gives no power that approving the proposal would not, and leaves the
+    /// rule in force. Drop the lapsed proposals first.
+    pub fn has_consent(&self, name: Option<Name>) -> bool {
+        let lifts = crate::JointRequest::hashes_of(Control::RequireApproval { is_required: false });
+        let is_consent = |it: &Proposal| {
+            lifts.contains(&it.contents) && name.is_some_and(|name| name != it.proposer)
+        };
+        !self.is_required || self.proposals().any(is_consent)
     }
 
     /// Leaves out the proposals that have lapsed by `now`.

@@ -343,7 +343,7 @@ impl Request {
     }
 
     /// The request's controls. For any other request, this decodes only the first operation.
-    fn controls(&self) -> impl Iterator<Item = Control> {
+    pub fn controls(&self) -> impl Iterator<Item = Control> {
         self.operations().map_while(|operation| match operation {
             Operation::Control(control) => Some(control),
             _ => None,

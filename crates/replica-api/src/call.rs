@@ -108,6 +108,8 @@ pub enum Reply {
         /// False if this replica had no such wait, so that nothing has changed.
         was_waiting: bool,
     },
+    /// The answer to [`Call::EndWait`] under the two-person rule, until another operator has sent the same.
+    NeedsSecondOperator,
 }
 
 impl Reply {

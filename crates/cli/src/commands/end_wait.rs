@@ -97,6 +97,10 @@ pub async fn send(cluster: &Cluster, kind: WaitKind, subject: &str) -> Result {
             "The cluster has taken the decision. `mendlog status` shows whether it waits for anything else.",
         );
     }
+    let mut errors = answers.iter().filter_map(|it| it.as_ref().err());
+    if let Some(refusal) = errors.find(|it| matches!(it, mendlog_client::Error::Precondition(_))) {
+        return Err(refusal.clone().into());
+    }
     if answers.iter().all(|it| it.is_err())
         && let Some(Err(error)) = answers.into_iter().next()
     {

@@ -1,7 +1,7 @@
 //! Tests of what the commands tell a bank around a restore, and of the recipe that banks follow.
 
 mod recipe;
-mod undone;
+pub mod undone;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};

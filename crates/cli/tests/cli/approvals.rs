@@ -188,7 +188,8 @@ async fn a_grant_from_before_a_restore_runs_no_later_proposal() {
     let mut cluster = under_the_rule(3).await;
     cluster.assert_converges().await;
     crate::denied_replicas::restore_in_place(&mut cluster, "");
-    run_as(cluster.start(0..3), ALICE, "open").assert_ok();
+    run_as(cluster.start(0..3), BOB, "approval lift").assert_ok();
+    run_as(&cluster, ALICE, "open").assert_ok();
     let incarnation = cluster.client().incarnation().await.unwrap();
     let mark = format!("limits set --reconciled {incarnation} --marked-since 0 --propose");
     let marks = propose(&cluster, &mark);

@@ -452,26 +452,30 @@ async fn open_refuses_after_a_load_that_failed_before_it_sent_a_line() {
     cluster.run("open").assert_ok();
 }
 
-/// How many accepted transfers a search finds from `since` on, if only its first page has that time, as in
-/// the clients of 0.6.0.
-async fn found_by_old_paging(cluster: &Cluster, since: u64, limit: u32) -> usize {
-    let since = Some(std::time::UNIX_EPOCH + Duration::from_secs(since));
-    let mut next = Some(LogSearch {
-        period: Period { since, until: None },
-        accepted_only: true,
-        limit,
-        ..LogSearch::default()
-    });
-    let (client, mut found) = (cluster.client(), 0);
-    while let Some(search) = next {
-        let page = client.search_log(&search).await.unwrap();
-        found += page.entries.len();
-        next = search.after(&page).map(|it| LogSearch {
-            period: Period::default(),
-            ..it
-        });
+/// How many transfers a search finds from `since` on, if only its first page has that time, as in the clients of 0.6.0.
+fn found_by_old_paging(
+    cluster: &Cluster,
+    since: u64,
+    accepted_only: bool,
+    limit: u32,
+) -> Result<usize, String> {
+    let url = format!(
+        "http://{}/mendlog.v1.LedgerService/SearchLog",
+        cluster.address(0)
+    );
+    let mut request = serde_json::json!({"since": (since * 1_000_000_000).to_string()});
+    let mut found = 0;
+    loop {
+        request["acceptedOnly"] = accepted_only.into();
+        request["limit"] = limit.into();
+        let page = crate::curl::call(std::process::Command::new("curl"), &url, &request)?;
+        found += page["entries"].as_array().map_or(0, Vec::len);
+        let [through, last] = ["throughPosition", "lastPosition"].map(|it| &page[it]);
+        if through == last {
+            return Ok(found);
+        }
+        request = serde_json::json!({"afterPosition": through, "lastPosition": last});
     }
-    found
 }
 
 /// Loads a payment for each of these minutes after `START`. The earlier runs' must be among them.
@@ -492,14 +496,15 @@ async fn a_searchs_first_page_passes_the_older_transfers_of_every_run_of_a_load(
     load_minutes(&cluster, 0..3_000);
     load_minutes(&cluster, 0..6_000);
     cluster.run("open").assert_ok();
-    let found = found_by_old_paging(&cluster, START + 60 * 5_990, 100).await;
-    assert_eq!(found, 10);
+    for accepted_only in [true, false] {
+        let found = found_by_old_paging(&cluster, START + 60 * 5_990, accepted_only, 100);
+        assert_eq!(found, Ok(10));
+    }
 }
 
 /// Bug S711.
 #[tokio::test]
-#[should_panic(expected = "the search found transfers from before its range")]
-async fn known_bug_s711_old_paging_keeps_to_its_range_after_a_load_of_many_accounts() {
+async fn old_paging_keeps_to_its_range_after_a_load_of_many_accounts() {
     let cluster = Cluster::of(1).await;
     // More than one page of a search reads.
     let accounts = String::from_iter((3..300_000).map(|it| format!("{it},1,GBP\n")));
@@ -511,8 +516,72 @@ async fn known_bug_s711_old_paging_keeps_to_its_range_after_a_load_of_many_accou
     cluster.run("load many.csv").assert_ok();
     load_minutes(&cluster, 0..5);
     cluster.run("open").assert_ok();
-    let found = found_by_old_paging(&cluster, START + 60 * 4, 100).await;
-    assert_eq!(found, 1, "the search found transfers from before its range");
+    for accepted_only in [true, false] {
+        let found = found_by_old_paging(&cluster, START + 60 * 4, accepted_only, 100);
+        assert_eq!(found, Ok(1));
+    }
+}
+
+/// Bug S711.
+#[tokio::test]
+async fn old_paging_is_refused_if_refused_lines_fill_its_first_page() {
+    let cluster = Cluster::of(1).await;
+    write(&cluster, "a.csv", "id,bank,currency\n1,1,GBP\n2,2,GBP\n");
+    let closing = |nth| format!("1,2,5,post,{},2020-01-01T00:00:00Z\n", id(nth));
+    let closings = closing(1) + &closing(2);
+    write(
+        &cluster,
+        "bad.csv",
+        format!("from,to,amount,kind,hold_id,created_at\n{closings}"),
+    );
+    assert_ne!(cluster.run("load a.csv bad.csv").code, Some(0));
+    load_minutes(&cluster, 0..5);
+    cluster.run("open").assert_ok();
+    let since = START + 60 * 4;
+
+    assert_eq!(found_by_old_paging(&cluster, since, false, 100), Ok(3));
+    assert_eq!(found_by_old_paging(&cluster, since, true, 1), Ok(1));
+    let refusal = Err("failed_precondition".to_owned());
+    assert_eq!(found_by_old_paging(&cluster, since, false, 1), refusal);
+
+    let since = Some(std::time::UNIX_EPOCH + Duration::from_secs(since));
+    let mut next = Some(LogSearch {
+        period: Period { since, until: None },
+        limit: 1,
+        ..LogSearch::default()
+    });
+    let (client, mut found) = (cluster.client(), 0);
+    while let Some(search) = next {
+        let page = client.search_log(&search).await.unwrap();
+        found += page.entries.len();
+        next = search.after(&page);
+    }
+    assert_eq!(found, 3);
+}
+
+/// Bug S713.
+#[tokio::test]
+async fn a_load_is_resumed_although_an_earlier_run_trimmed_its_references() {
+    let cluster = Cluster::of(1).await;
+    write(&cluster, "a.csv", "id,bank,currency\n1,1,GBP\n2,2,GBP\n");
+    let load = |references: &[&str]| {
+        let line = |it| format!("1,2,5,2024-01-01T00:00:00Z,\"{it}\"\n");
+        let lines = String::from_iter(references.iter().map(line));
+        write(
+            &cluster,
+            "t.csv",
+            format!("from,to,amount,created_at,reference\n{lines}"),
+        );
+        cluster.run("load a.csv t.csv")
+    };
+    load(&["Invoice 88"]).assert_ok();
+    let ran = load(&["Invoice 88 ", "Invoice 89 "]);
+    assert!(ran.stderr.contains("1 of the references"), "{ran:?}");
+    ran.assert_ok();
+    load(&["Invoice 88 ", "Invoice 89"]).assert_fails(2, "line 3");
+    load(&["Invoice 87 ", "Invoice 89 "]).assert_fails(2, "line 2");
+    let paid = cluster.client().account(AccountId(2)).await.unwrap();
+    assert_eq!(paid.unwrap().balance, 10);
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ mod certificates;
 mod checks;
 mod cluster;
 mod cold_start;
+mod consent;
 mod console;
 mod curl;
 mod denials;

@@ -160,17 +160,3 @@ async fn curl_is_given_the_refusal_of_a_request_that_it_is_still_sending() {
         assert_eq!(answer, Err("permission_denied".into()));
     }
 }
-
-#[tokio::test]
-#[should_panic(expected = "one operator has added a member")]
-async fn known_bug_k211_a_change_of_members_needs_two_operators() {
-    let mut cluster = with_holders(3).await;
-    run_as(&cluster, "operator-alice", "approval require").assert_ok();
-    cluster.make_room_for(4);
-    let add = format!("member add 3 {}", cluster.peer_address(3));
-
-    let ran = run_as(&cluster, "operator-alice", &add);
-
-    assert_ne!(ran.code, Some(0), "one operator has added a member");
-    ran.assert_fails(3, "--propose");
-}

@@ -21,11 +21,15 @@ pub struct JointRequest {
 impl JointRequest {
     /// Begins a request of this author. Returns `None` if the author acts alone.
     pub fn of(author: Author) -> Option<Self> {
-        (author.step != Step::Alone).then(|| Self {
+        (author.step != Step::Alone).then(|| Self::new(author))
+    }
+
+    fn new(author: Author) -> Self {
+        Self {
             author,
             contents: blake3::Hasher::new(),
             annexes: blake3::Hasher::new_derive_key("mendlog proposal with annexes"),
-        })
+        }
     }
 
     /// Adds the request's next encoded operation.
@@ -55,6 +59,16 @@ impl JointRequest {
             .update(operations.as_bytes())
             .finalize()
             .into()
+    }
+
+    /// The hashes that a proposal of only this control has, below level 5 and from then on.
+    pub(crate) fn hashes_of(control: crate::Control) -> [Hash; 2] {
+        let mut request = Self::new(Author::unnamed(crate::CertificateSerial([0; 20])));
+        let mut operation = Vec::new();
+        crate::Operation::Control(control).encode(&mut operation);
+        request.push(&operation);
+        request.push_annex(Annex::NONE);
+        [Level::V4, Level::V5].map(|it| request.hash(it))
     }
 
     /// Whether its operations must be [prepared as proposed](PreparedBatch::push_proposed).

@@ -118,6 +118,10 @@ impl Replica {
                 self.cx.effects.push(Effect::Reply(token, reply));
             }
             Call::StateHash => self.support.apply.request_hash(token),
+            Call::EndWait(decision) if self.lacks_second(credentials, &decision) => {
+                let reply = Ok(Reply::NeedsSecondOperator);
+                self.cx.effects.push(Effect::Reply(token, reply));
+            }
             Call::EndWait(decision) => {
                 let was_waiting = self.end_wait(&decision);
                 if was_waiting {

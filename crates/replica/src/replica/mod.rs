@@ -29,6 +29,7 @@ pub mod progress;
 mod replication;
 mod requests;
 mod roster;
+mod seconding;
 mod serving;
 mod stalemate;
 mod support;
@@ -65,6 +66,7 @@ pub struct Replica {
     opening_peers: opening_peers::OpeningPeers,
     replication: Replication,
     requests: Requests,
+    seconding: seconding::Seconding,
     support: Support,
 }
 

@@ -240,6 +240,7 @@ impl Replica {
             opening_peers: Default::default(),
             replication,
             requests,
+            seconding: Default::default(),
             support: Support {
                 cluster,
                 apply,

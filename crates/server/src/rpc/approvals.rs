@@ -1,9 +1,12 @@
-//! The calls of the two-person rule. The ledger enforces the rule: see `Ledger::review`.
+//! The calls of the two-person rule. The ledger enforces the rule: see `Ledger::review`. Only changes to the
+//! cluster itself are stopped here, before they are logged.
 
 use connectrpc::ConnectError;
 use mendlog_api as api;
+use mendlog_api::reason::Reason;
 use mendlog_base::Position;
 use mendlog_ledger::{Author, Caller, Holder, Outcome, Request, Step};
+use mendlog_replica::{Call, Reply};
 use mendlog_state::{Answer, Entry, Found, Query};
 
 use super::{CallerContext, decode, encode};
@@ -25,6 +28,41 @@ pub fn named_author(caller_context: &CallerContext, step: Step) -> Result<Author
             "the two-person rule tells people apart by name, so this needs TLS and a certificate such as operator-alice",
         )),
     }
+}
+
+/// Fails unless the caller may change the cluster's members or stores, or open the ledger. Without TLS nobody has a
+/// name, and anyone can be the operator.
+pub async fn check_consent(
+    caller_context: &CallerContext,
+    dispatcher: &super::dispatch::Dispatcher,
+) -> Result<()> {
+    let (Holder::Operator(name), Some(_)) = (caller_context.holder, caller_context.certificate)
+    else {
+        return Ok(());
+    };
+    let call = Call::Read(Caller::Operator, Query::Approvals);
+    let reply = dispatcher.call(caller_context, call).await;
+    let Reply::Read(Answer {
+        found: Found::Approvals(approvals, ..),
+        ..
+    }) = reply.map_err(encode::refusal)?
+    else {
+        return Err(encode::mismatch());
+    };
+    if approvals.has_consent(name) {
+        return Ok(());
+    }
+    Err(needs_second_operator(
+        "another must first run `mendlog approval lift`; leave that proposal open, run this again with a named certificate, and then withdraw it",
+    ))
+}
+
+/// The refusal of a change to the cluster that only one operator has asked for.
+pub fn needs_second_operator(how: &str) -> ConnectError {
+    let why = format!(
+        "nothing has changed, since the two-person rule needs two operators for this: {how}"
+    );
+    Reason::SecondOperator.mark(ConnectError::failed_precondition(why))
 }
 
 /// The request that a `Propose` call logs.

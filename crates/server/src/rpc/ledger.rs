@@ -304,6 +304,11 @@ impl api::LedgerService for Ledger {
             ));
         }
         let request = decode::controls(caller_context.caller, message)?;
+        if request.controls().any(|it| it.needs_consent())
+            && let Err(refusal) = approvals::check_consent(caller_context, &self.dispatcher).await
+        {
+            return self.refuse(caller_context, &request, refusal).await;
+        }
         for control in message.controls.iter() {
             // A cluster that has no named operators could never lift the rule.
             if let Some(api::control::KindView::RequireApproval(_)) = &control.kind {
@@ -662,8 +667,11 @@ impl api::LedgerService for Ledger {
     ) -> ServiceResult<api::SearchLogResponse> {
         decode::check_known(request.view())?;
         let read = |query| self.read(&context, query);
-        let page = super::log_search::page(request.view(), read);
-        Response::ok(in_time(&self.shared.config.tuning, page).await?)
+        let tuning = &self.shared.config.tuning;
+        let loading = async { self.shared.replica.status().await.loading.clone() };
+        let patience = tuning.call_timeout * 3 / 4;
+        let page = super::log_search::page(request.view(), read, loading, patience);
+        Response::ok(in_time(tuning, page).await?)
     }
 
     async fn get_incarnation(

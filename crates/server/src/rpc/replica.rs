@@ -133,8 +133,13 @@ impl api::ReplicaService for Replica {
         };
         let subject = request.subject.to_owned();
         let call = Call::EndWait(Decision { kind, subject });
-        let Reply::WaitEnded { was_waiting } = self.call(&context, call).await? else {
-            return Err(encode::mismatch());
+        let was_waiting = match self.call(&context, call).await? {
+            Reply::WaitEnded { was_waiting } => was_waiting,
+            Reply::NeedsSecondOperator => {
+                let how = "two with named certificates must run this same command within an hour";
+                return Err(super::approvals::needs_second_operator(how));
+            }
+            _ => return Err(encode::mismatch()),
         };
         Response::ok(api::EndWaitResponse {
             accepted: was_waiting,
@@ -168,6 +173,7 @@ impl api::ReplicaService for Replica {
     ) -> ServiceResult<api::ChangeMembersResponse> {
         super::decode::check_known(request.view())?;
         let call = Call::ChangeMembers(members::decode(&request)?);
+        super::approvals::check_consent(CallerContext::of(&context)?, &self.dispatcher).await?;
         let Reply::MembersProposed(proposed) = self.call(&context, call).await? else {
             return Err(encode::mismatch());
         };

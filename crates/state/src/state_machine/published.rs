@@ -183,6 +183,8 @@ pub struct Stats {
     /// Whether the ledger has derived its secret key. Until then, the primary logs a
     /// [`KeySeed`](mendlog_ledger::KeySeed) with the operator's requests.
     pub has_key: bool,
+    /// Whether the two-person rule is in force.
+    pub requires_approval: bool,
     /// The level whose rules the next batch is applied under.
     pub level: Level,
 }
@@ -210,6 +212,7 @@ impl Stats {
             forgot_early_ids: ledger.forgot_early_ids(),
             has_unchecked_early_ids: ledger.has_unchecked_early_ids(),
             has_key: ledger.key().is_some(),
+            requires_approval: ledger.approvals().is_required(),
             level,
         }
     }

@@ -25,6 +25,7 @@ pub async fn loaded_earlier(client: &Client, files: &Files, after: u64) -> Resul
         count: 0,
         through: after,
     };
+    let mut trimmed = 0;
     let mut feed = client.read_log(after);
     let bar = output::progress("comparing", files.transfers.len() as u64);
     while let Some(entries) = feed.next().await? {
@@ -33,7 +34,15 @@ pub async fn loaded_earlier(client: &Client, files: &Files, after: u64) -> Resul
             let Some(line) = files.transfers.get(loaded.count) else {
                 return Err(surplus(entry, transfer));
             };
-            if *transfer != line.transfer() {
+            let mut due = line.transfer();
+            // Release 0.6.0 loaded references trimmed. The ledger ignores that difference in a repeat.
+            if transfer.reference != due.reference
+                && transfer.reference == due.reference.trim_ascii()
+            {
+                due.reference.clone_from(&transfer.reference);
+                trimmed += 1;
+            }
+            if *transfer != due {
                 return Err(difference(files, line, entry, transfer));
             }
             loaded.count += 1;
@@ -42,6 +51,11 @@ pub async fn loaded_earlier(client: &Client, files: &Files, after: u64) -> Resul
         bar.set_position(loaded.count as u64);
     }
     bar.finish_and_clear();
+    if trimmed > 0 {
+        eprintln!(
+            "note: an earlier run loaded {trimmed} of the references without the spaces around them"
+        );
+    }
     Ok(loaded)
 }
 

@@ -9,7 +9,7 @@ use crate::payments::balance;
 use crate::restore::declaring_gone;
 use crate::roles::{run_as, with_holders};
 
-async fn end_of_log(cluster: &Cluster) -> u64 {
+pub async fn end_of_log(cluster: &Cluster) -> u64 {
     cluster.replica(0).status().await.unwrap().commit_position
 }
 
@@ -22,7 +22,7 @@ fn carry_out(cluster: &Cluster, line: &str) -> String {
 }
 
 /// Restores a lone replica from its own disk.
-fn rewind(cluster: &mut Cluster, position: u64) -> String {
+pub fn rewind(cluster: &mut Cluster, position: u64) -> String {
     let old = cluster.stop([0]).root().join("old");
     fs::rename(cluster.data(0), &old).unwrap();
     let line = format!("restore --salvage old --data 0 --to-position {position}");

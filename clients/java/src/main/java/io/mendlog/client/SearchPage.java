@@ -66,7 +66,9 @@ public record SearchPage(
 
     /** Only entries that were logged at or after this time. */
     public Query since(Instant time) {
-      return new Query(request.toBuilder().setSince(Wire.nanos(time)));
+      var next = request.toBuilder().setSince(Wire.nanos(time));
+      // A last position tells the replica that the next page will have the times too.
+      return new Query(next.hasLastPosition() ? next : next.setLastPosition(Long.MAX_VALUE));
     }
 
     /** Only entries that were logged at or before this time. */
