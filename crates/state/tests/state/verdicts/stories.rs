@@ -465,14 +465,18 @@ fn a_retry_gets_its_first_answer_behind_an_entry_that_was_too_old() {
 
 #[test]
 #[should_panic(expected = "the retry names another use")]
-fn known_bug_s692_a_banks_retry_does_not_name_a_use_on_an_account_that_is_opened_later() {
+fn known_bug_s692_a_banks_duplicate_of_a_use_from_before_its_account_keeps_its_answer() {
     at_level(Level::NEWEST, |round| {
         let millis = round.archived.rig.head().time.0 / 1_000_000;
         let id = u128::from(millis) << 80 | 7 << 76 | 2 << 62;
-        round.send(OPERATOR, transfer(id, 100, 99), AccountNotFound);
         round.move_window(0);
-        round.send(PAYER, transfer(id, 1, 3), TooOld);
+        let early = transfer(id, 100, 99);
+        round.send(OPERATOR, early, TooOld);
+        round.move_window(0);
+        round.send(OPERATOR, early, TooOld);
         round.operate(account(100));
+        round.send(PAYER, early, DuplicateId);
+        round.move_window(0);
         round.assert_retry_gets_its_first_answer();
     });
 }
