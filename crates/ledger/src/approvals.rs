@@ -110,17 +110,6 @@ impl Approvals {
         self.proposals.values()
     }
 
-    /// Whether the operator with this name may change the cluster's members or stores. Under the rule, another
-    /// must have proposed to lift it. That gives no power that approving the proposal would not, and leaves the
-    /// rule in force. Drop the lapsed proposals first.
-    pub fn has_consent(&self, name: Option<Name>) -> bool {
-        let lifts = crate::JointRequest::hashes_of(Control::RequireApproval { is_required: false });
-        let is_consent = |it: &Proposal| {
-            lifts.contains(&it.contents) && name.is_some_and(|name| name != it.proposer)
-        };
-        !self.is_required || self.proposals().any(is_consent)
-    }
-
     /// Leaves out the proposals that have lapsed by `now`.
     pub fn drop_lapsed(&mut self, now: Timestamp) {
         self.proposals.retain(|_, it| now < it.lapses_at());

@@ -7,8 +7,9 @@ use mendlog_base::{Hash, Level};
 use super::are_linked;
 use crate::id_use::NewIds;
 use crate::{
-    Annex, Applied, Approvals, Author, Credentials, EntryContext, Holder, Ledger, Outcome, Posting,
-    Prepared, PreparedBatch, Proposal, Step, Withheld,
+    Annex, Applied, Approvals, Author, CertificateSerial, Control, Credentials, EntryContext,
+    Holder, Ledger, Name, Operation, Outcome, Posting, Prepared, PreparedBatch, Proposal, Step,
+    Withheld,
 };
 
 /// A request that proposes or approves: its author, and a hash of its operations.
@@ -62,10 +63,10 @@ impl JointRequest {
     }
 
     /// The hashes that a proposal of only this control has, below level 5 and from then on.
-    pub(crate) fn hashes_of(control: crate::Control) -> [Hash; 2] {
-        let mut request = Self::new(Author::unnamed(crate::CertificateSerial([0; 20])));
+    fn hashes_of(control: Control) -> [Hash; 2] {
+        let mut request = Self::new(Author::unnamed(CertificateSerial([0; 20])));
         let mut operation = Vec::new();
-        crate::Operation::Control(control).encode(&mut operation);
+        Operation::Control(control).encode(&mut operation);
         request.push(&operation);
         request.push_annex(Annex::NONE);
         [Level::V4, Level::V5].map(|it| request.hash(it))
@@ -74,6 +75,19 @@ impl JointRequest {
     /// Whether its operations must be [prepared as proposed](PreparedBatch::push_proposed).
     pub fn is_proposal(&self) -> bool {
         self.author.step == Step::Proposes
+    }
+}
+
+impl Approvals {
+    /// Whether the operator with this name may change the cluster's members or stores. Under the rule, another
+    /// must have proposed to lift it. That gives no power that approving the proposal would not, and leaves the
+    /// rule in force. Drop the lapsed proposals first.
+    pub fn has_consent(&self, name: Option<Name>) -> bool {
+        let lifts = JointRequest::hashes_of(Control::RequireApproval { is_required: false });
+        let is_consent = |it: &Proposal| {
+            lifts.contains(&it.contents) && name.is_some_and(|name| name != it.proposer)
+        };
+        !self.is_required || self.proposals().any(is_consent)
     }
 }
 
@@ -205,7 +219,7 @@ mod tests {
     use mendlog_base::{Position, Timestamp};
 
     use super::*;
-    use crate::{Caller, CertificateSerial, Control, Name, Subject};
+    use crate::{Caller, Subject};
 
     const FIRST: EntryContext = EntryContext {
         caller: Caller::Operator,
