@@ -10,7 +10,7 @@ of which the first must be served. This page gives that pair for each, or says t
 | K19 | Every disk burns after an idle second | They burn just after a payment | The plan: [the stores have the same objects](fault-model.md#a-payment-that-reached-no-store-k19) |
 | K110 | A power cut, with a replica down | The holders of a later payment are down or rolled back, with their state directories if they have any | The replicas: [the same disks and stores](fault-model.md#old-disks-that-nothing-remembers-k110) |
 | K9 | A power cut at moment T | Later payments reached the store. The machines, and the store at its own URL, are put back to T | The replicas: every byte is from T. A backup at another URL is refused, and so are old data disks on machines with watermarks |
-| K10 | A ledger that has had no archive is given its first store, and restarts whole, as a cluster of one must | It was given that store earlier, and paid. The machines are rolled back to before that, and the store's mount point is bare | The replicas: a log that records no store, and an empty directory. See below |
+| K10 | A cluster of one that has had no archive is given its first store, and restarts | It was given that store earlier, and paid. The machines are rolled back to before that, and the store's mount point is bare | The replicas: a log that records no store, and an empty directory. See below |
 | K12 | Four voters start after a power cut | They were retired, and are rolled back whole. Their successors are out of reach, and there is no archive | The replicas: every byte is from before the retirement. An anchor would list other machines, and a store would have later entries |
 | K20 | Four machines serve with a site down | Two of the four are images | The replicas: [the same bytes and birth times](one-machine.md#what-nothing-can-tell-apart) |
 | K13 | A cluster with no founding files and no archive moves to new machines | Those machines are given another ledger's disks | The replicas: nothing outside the disks names a ledger. See below |
@@ -38,8 +38,8 @@ Without state directories there is nowhere to keep it. So it tells no further hi
 **A30 and K3: demand `--founding-file` off loopback.** That refuses the setting, and tells no histories apart. It would stop every such cluster of 0.6.0 at its upgrade, and the copies that were shown ran on loopback, where it would not apply.
 [A default directory](known-by-addresses.md) was rejected before. They stay, for clusters that turn TLS off and give no founding file.
 
-**K10: let only a command make a store new.** A store that a replica has used is [no longer made again](bugs/S670.md). For disks that are older than the archive, a cold start could wait for the operator's word on an empty first store.
-That is a choice and no impossibility. It would stop every cluster of one that adds an archive as the manual says, to guard ledgers that began without one and have no current watermark. It was not built.
+**K10: let only a command make a store new.** A store that a replica has used is [no longer made again](bugs/S670.md). For disks that are older than the archive, a cold start [now waits](bugs/K10.md) for the operator's word on an empty first store.
+A cluster of one is exempt, since the wait would stop every one that adds an archive as the manual says.
 
 K206, in which a plan does not list a second log in old history, was not examined. It has no such pair, since `archive verify` finds it.
 

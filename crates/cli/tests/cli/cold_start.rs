@@ -62,7 +62,7 @@ async fn pay_and_stop(cluster: &mut Cluster) {
 }
 
 /// Returns the wait once replica 0 reports one of this kind, and checks that nothing is served.
-async fn assert_waits(cluster: &Cluster, kind: &str) -> Wait {
+pub async fn assert_waits(cluster: &Cluster, kind: &str) -> Wait {
     let wait = eventually(async || {
         let status = cluster
             .replica(0)

@@ -10,8 +10,8 @@ pub(super) type Answers = [(String, Verdict)];
 pub(crate) struct Recorded {
     /// The name and ID of each store that the log records.
     pub stores: Vec<(String, BucketId)>,
-    /// Whether a store that is not among them can be taken to have held nothing. It cannot just
-    /// after a plan has cleared the records.
+    /// Whether a store that is not among them can be taken to have held nothing. It cannot if the
+    /// log records none, since the disks may be from before it was added.
     pub is_complete: bool,
 }
 

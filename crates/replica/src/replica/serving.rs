@@ -245,15 +245,16 @@ impl Replica {
     fn recorded_stores(&self, start: Head) -> Option<Recorded> {
         let set = self.state_at_start()?.stores();
         let required = set.required().filter(|_| self.start_to_check().is_some());
-        // A plan clears the records, and the stores that they named may still hold payments.
-        let was_cleared = set.records().is_empty()
-            && set.revision() > 0
+        // A plan clears the records, and the stores that they named may still hold payments. So may any
+        // store if the disks are older than the archive. But a lone replica adds its first by such a start.
+        let may_lack_records = set.records().is_empty()
+            && (set.revision() > 0 || !self.cx.peers().is_empty())
             && !self.state_at_start()?.stats().closed;
         Some(Recorded {
             stores: required
                 .map(|it| (it.name.to_string(), BucketId(it.id)))
                 .collect(),
-            is_complete: !was_cleared || start.blocks == 0,
+            is_complete: !may_lack_records || start.blocks == 0,
         })
     }
 

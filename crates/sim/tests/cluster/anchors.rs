@@ -895,7 +895,8 @@ fn without_machine_ids_a_copy_is_stopped_from_the_moment_that_the_first_store_is
         let mut cluster = six();
         match is_rolling {
             true => restart_in_turn(cluster.add_bucket()).run_until("it is in use", is_in_use),
-            false => cluster.add_bucket().reboot(ALL).assert_serves(),
+            false => (cluster.add_bucket().reboot(ALL).end_wait(WaitKind::Store))
+                .run_until("it is in use", is_in_use),
         };
 
         listen_at(cluster.crash(ALL), ALL, 1).start(ALL);

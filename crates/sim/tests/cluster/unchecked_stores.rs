@@ -108,12 +108,29 @@ fn stopped_without_a_store() -> Cluster {
     cluster
 }
 
+/// Bug K10.
+#[test]
+fn disks_from_before_the_archive_do_not_take_its_bare_mount_point_for_a_new_store() {
+    let mut later = stopped_without_a_store();
+    restart_in_turn(later.start(ALL).assert_converges().add_bucket());
+    later.commit_blocks(3).assert_archived();
+
+    let mut cluster = stopped_without_a_store();
+    cluster.add_bucket().start(ALL);
+    cluster.assert_waits(WaitKind::Store);
+    assert_eq!(cluster.bucket(0).keys(""), [""; 0]);
+
+    take_store(&mut cluster, later.run_for(seconds(60)));
+    cluster.assert_waits(WaitKind::OldDisks);
+}
+
 #[test]
 fn a_store_that_a_recovery_never_heard_of_halts_the_cluster_that_is_given_it() {
     let mut later = stopped_without_a_store();
     later
         .add_bucket()
         .start(ALL)
+        .end_wait(WaitKind::Store)
         .assert_serves()
         .assert_archived();
     for is_dropped in [false, true] {
