@@ -23,8 +23,8 @@ The script that found the bug has 2.2 GiB of log. With a debug build it passed i
 
 ## What is still not kept
 
-The plan holds its own entries, and every machine and every later plan reads it whole. So it keeps 16 MiB of refusals: about 130,000, or 4,000 with the longest attachments.
-If one transfer in a hundred is refused at 150,000 a second, that is the first 90 seconds after the target. The plan then stops its replay, and warns with the position.
+The plan holds its own entries, and every machine and every later plan reads it whole. So it keeps 96 MiB of refusals: about 780,000, or 23,000 with the longest attachments.
+If one transfer in a hundred is refused at 150,000 a second, that is the first nine minutes after the target. The plan then stops its replay, and warns with the position.
 
 To keep them all, the plan would have to stream its batches to the stores before it is confirmed. But each batch names the new incarnation, which is drawn only afterwards. That was not built ([S696](bugs/S696.md)).
 From level 7 the other refusals are protected as those that no source has are: a bank's old transfers wait until it has cancelled its failures.

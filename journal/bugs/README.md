@@ -994,7 +994,7 @@ The tests of 0.6.0 used the numbers from U1 again. A page with such a number has
 | [S692](S692.md) | A retry can name another earlier use of its ID | open |
 | [S694](S694.md) | The operator cannot repeat a file of posts that the payee and then the payer have imported | fixed |
 | [S695](S695.md) | A recovery that loses nothing closes the ledger if an earlier restore gave up entries | open |
-| [S696](S696.md) | A restore keeps only about 130,000 of the refusals that it cuts off | open |
+| [S696](S696.md) | A restore keeps only about 780,000 of the refusals that it cuts off | open |
 | [S697](S697.md) | Just after a recovery, `archive verify` said that the kept log was not in the ledger | fixed |
 | [S698](S698.md) | `import` accepted an empty name | fixed |
 | [S700](S700.md) | The simulator takes a forgotten, dated hold for the payment of an undated transfer | fixed |

@@ -22,8 +22,8 @@ use super::replayer::Replayer;
 use super::walk::Walk;
 use super::{Caution, PARTS_AT_ONCE, Plan, RestoreError, Stage, map_all, unless_missing};
 
-/// The most bytes of refusals that are kept. Every machine reads the whole plan.
-const MAX_KEPT_BYTES: usize = 16 << 20;
+/// The most bytes of refusals that are kept. Every machine reads the whole plan, which may have 128 MiB.
+const MAX_KEPT_BYTES: usize = 96 << 20;
 /// What a transfer counts toward that, beside its annex.
 const TRANSFER_BYTES: usize = 128;
 /// The most transfers in a request, unless one chain has more. With the longest attachments, they fit

@@ -243,10 +243,8 @@ fn a_kept_refusal_whose_id_the_older_window_still_has_is_a_duplicate_and_is_neve
     cluster.assert_guarantees_hold();
 }
 
-#[test]
-#[should_panic(expected = "the plan has no room for some refusals")]
-fn known_bug_s696_a_plan_keeps_every_refusal_that_it_cuts_off() {
-    const REQUESTS: usize = 60;
+/// Refusals with the longest attachments, which fill a plan with the fewest transfers, are cut off and restored.
+fn assert_a_restore_keeps_the_refusals_of(requests: usize) {
     const TRANSFERS: usize = 100;
     let setup = Setup {
         buckets: 1,
@@ -254,9 +252,8 @@ fn known_bug_s696_a_plan_keeps_every_refusal_that_it_cuts_off() {
     };
     let mut cluster = Cluster::with(setup);
     let kept = cluster.commit(transfer(1, 2, 1)).position;
-    // The longest attachments fill the plan with the fewest transfers.
     let attachment = [7; 4096];
-    for _ in 0..REQUESTS {
+    for _ in 0..requests {
         let plain = cluster.request_all([Operation::Transfer(transfer(1, 9, 5)); TRANSFERS]);
         let annexes = [Annex::new("", &attachment); TRANSFERS];
         let operations = Vec::from_iter(plain.operations());
@@ -266,12 +263,24 @@ fn known_bug_s696_a_plan_keeps_every_refusal_that_it_cuts_off() {
     }
     cluster.assert_archived().destroy_all_disks();
 
-    let plan = Plan::new(&cluster.restore_sources([]), &to(kept), &Sequential).unwrap();
+    let plan = cluster.restore(&to(kept), &[]);
+    cluster.start([A]).open(&plan).commit(transfer(1, 2, 1));
 
     let is_full = |it| matches!(it, &Caution::TooManyRefusals(_));
     assert!(
         !plan.report().cautions.iter().any(is_full),
         "the plan has no room for some refusals"
     );
-    assert_eq!(plan.kept_refusals(), REQUESTS * TRANSFERS);
+    assert_eq!(plan.kept_refusals(), requests * TRANSFERS);
+}
+
+#[test]
+fn a_plan_keeps_25_mb_of_refusals() {
+    assert_a_restore_keeps_the_refusals_of(60);
+}
+
+#[test]
+#[should_panic(expected = "the plan has no room for some refusals")]
+fn known_bug_s696_a_plan_keeps_every_refusal_that_it_cuts_off() {
+    assert_a_restore_keeps_the_refusals_of(280);
 }
