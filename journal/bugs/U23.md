@@ -29,3 +29,5 @@
 **Test.** `a_bank_can_mark_only_itself_and_not_for_an_earlier_restore`, and `banks_that_follow_the_recipe_pay_each_invoice_once_through_any_restores`, whose disasters interrupt the recipe
 
 **Cost.** None.
+
+A bank that stays on 0.6.0's recipe still missed the payment, until [the second fix of U25](U25.md).

@@ -30,4 +30,18 @@
 
 **Cost.** None.
 
-**What is left.** A bank that stays on 0.6.0's recipe still asks about the wrong incarnation, here and in [U23](U23.md). It sends nothing again, so nothing waits, and it still misses the lost payment.
+**A bank on 0.6.0's recipe** still asked about the wrong incarnation, here and in [U23](U23.md). It sent nothing again, so nothing waited, and it missed the lost payment in silence. It was thought that the ledger had no request to refuse.
+But that bank does call `GetIncarnation`, and the ledger knows that it is not marked.
+
+**Second fix.** For a week after a restore is opened, a sender that has not been marked since is told no later position than that restore kept, whichever incarnation it names. So it sends the payment again, and at level 7 is told to wait for its mark.
+From level 7 the ledger keeps its recent fences for this, so a second restore does not hide the first.
+
+| Rejected | Why |
+|---|---|
+| Refuse the call | A feed's repair makes the same call, and comes before the mark |
+| Put the incarnation in each answer | 0.6.0's programs would not read it |
+| No limit of time | A bank that joined later, or never needed a mark, would have its feed sent back by years at the next restore. What the limit leaves is [S730](S730.md) |
+
+**Test.** `a_bank_that_asks_about_its_feeds_incarnation_still_learns_of_a_lost_payment`, `a_sender_keeps_no_answer_from_after_a_recent_restore_until_it_is_marked`
+
+**Cost.** After two restores in a week, the feed of a bank that is not marked goes back to the first. The call makes a second read during that week.

@@ -344,7 +344,8 @@ const (
 	// open and firm, and the bank does not own the credit account.
 	Outcome_OUTCOME_NOT_PERMITTED     Outcome = 4
 	Outcome_OUTCOME_CURRENCY_MISMATCH Outcome = 5
-	// No open hold has this ID and these accounts, and the caller has no open hold with this ID.
+	// No open hold has this ID and these accounts, and the caller has no open hold with this ID. From level 7,
+	// a hold gets this if a restore lost it, and its debited bank or the operator has sent its void again.
 	Outcome_OUTCOME_HOLD_NOT_OPEN Outcome = 6
 	// The amount does not fit the hold, or the accounts do not fit a hold that the caller placed. Or a void
 	// of a firm hold has no reason.
@@ -2602,7 +2603,7 @@ func (x *Restored) GetParentHash() string {
 	return ""
 }
 
-// From level 4, records a loss that the operator has accepted. It changes nothing. One or more follow each
+// From level 4, records a loss that the operator has accepted. It changes no balance. One or more follow each
 // `Restored`, and come before an `Open` that was confirmed with a token.
 type GaveUp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2611,6 +2612,8 @@ type GaveUp struct {
 	// Hex. The hash of the last block of a log that a store holds and this log lacks, or zeros for none.
 	LastBlockHash string `protobuf:"bytes,2,opt,name=last_block_hash,json=lastBlockHash,proto3" json:"last_block_hash,omitempty"`
 	// The positions that were given up, as that other log numbers them. Both are 0 if they are not known.
+	// If every byte of the hash is fe, the entry instead tells the ledger that a bank's dates ran ahead. These are then
+	// the bank, or 0 for every bank, and the lead in seconds.
 	FirstPosition uint64 `protobuf:"varint,3,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	LastPosition  uint64 `protobuf:"varint,4,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -7582,6 +7585,8 @@ type GetIncarnationResponse struct {
 	// The last position that the two incarnations, and any between them, are known to share, or `position` if they are the same. Undo or
 	// reconcile what you handled after it, and resume from there. It is unset if the ledger does not know the caller's
 	// incarnation: undo nothing yet, but read those entries again, and reconcile from the first that differs.
+	// For a week after a restore is opened, a caller that has not set LIMIT_RECONCILED since gets no later position than
+	// that restore kept, even for the present incarnation.
 	LastKeptPosition *uint64 `protobuf:"varint,3,opt,name=last_kept_position,json=lastKeptPosition,proto3,oneof" json:"last_kept_position,omitempty"`
 	// When the ledger was opened after the last restore that may have given entries up, in nanoseconds since 1970, or 0.
 	// A transfer from before then meets the fence: see CreateTransfersRequest's `incarnation`.

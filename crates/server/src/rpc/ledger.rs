@@ -680,17 +680,7 @@ impl api::LedgerService for Ledger {
         request: ServiceRequest<'_, api::GetIncarnationRequest>,
     ) -> ServiceResult<api::GetIncarnationResponse> {
         decode::check_known(request.view())?;
-        let answer = self.read(&context, Query::Restores).await?;
-        let Found::Restores(restores) = answer.found else {
-            return Err(encode::mismatch());
-        };
-        let last_kept = restores.last_kept(request.view().incarnation, answer.position);
-        Response::ok(api::GetIncarnationResponse {
-            position: answer.position.0,
-            incarnation: restores.incarnation(),
-            last_kept_position: last_kept.map(|it| it.0),
-            fenced_until: restores.fenced_until().unwrap_or_default().0,
-            ..Default::default()
-        })
+        let read = |query| self.read(&context, query);
+        Response::ok(super::incarnation::answer(request.view().incarnation, read).await?)
     }
 }

@@ -29,6 +29,7 @@ mod grpc_stream;
 mod health;
 mod http;
 mod http2;
+mod incarnation;
 mod ledger;
 mod link_pacer;
 mod log_search;

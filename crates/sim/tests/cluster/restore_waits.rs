@@ -456,3 +456,22 @@ fn a_lost_hold_is_refused_once_its_bank_or_the_operator_has_sent_its_void_again(
         cluster.assert_guarantees_hold();
     }
 }
+
+#[test]
+#[should_panic(expected = "a lost payment seems to stand")]
+fn known_bug_s730_a_bank_on_the_old_procedure_learns_of_a_lost_payment_however_late_it_asks() {
+    let mut cluster = two_banks();
+    let kept = cluster.commit(transfer(1, 2, 1)).position;
+    assert_eq!(pay_new(&mut cluster, PAYER), PAID);
+    restore(cluster.assert_archived(), &to(Target::Position(kept)), &[]);
+    let mendlog_state::Found::Restores(restores) = cluster.read(mendlog_state::Query::Restores)
+    else {
+        unreachable!("the query is answered with the restores");
+    };
+
+    let opened_at = restores.fenced_until().unwrap();
+    let after =
+        |days: u64| restores.last_kept_unreconciled(None, opened_at + seconds(days * 86_400));
+    assert_eq!(after(6), Some(kept));
+    assert_eq!(after(8), Some(kept), "a lost payment seems to stand");
+}

@@ -389,3 +389,34 @@ async fn a_silent_bank_stops_only_its_own_lines_of_a_file_and_those_that_need_th
     operate(&cluster, &import).assert_ok();
     assert_eq!(received_by_bank_2(&cluster).await, 2590 - 104);
 }
+
+/// Bugs U23 and U25.
+#[tokio::test]
+async fn a_bank_that_asks_about_its_feeds_incarnation_still_learns_of_a_lost_payment() {
+    let mut cluster = three_banks().await;
+    let bank = cluster.client_as("certs/bank-1");
+    let kept = bank.pay(pay(1, 2, 1)).await.unwrap();
+    let lost = pay(1, 2, 10);
+    bank.pay(lost.clone()).await.unwrap();
+    let first = lose_after(&mut cluster, kept).await;
+    assert_eq!(bank.last_kept_position(first).await.unwrap(), Some(kept));
+
+    let marked = cluster.client_as("certs/bank-2");
+    let mark = |incarnation| format!("limits set --reconciled {incarnation}");
+    run_as(&cluster, "bank-2", &mark(first)).assert_ok();
+    let kept_later = marked.pay(pay(2, 3, 1)).await.unwrap();
+    let second = lose_after(&mut cluster, kept_later).await;
+    operate(&cluster, &mark(second)).assert_ok();
+    for asked in [first, second] {
+        assert_eq!(bank.last_kept_position(asked).await.unwrap(), Some(kept));
+        let answer = marked.last_kept_position(asked).await.unwrap();
+        assert_eq!(answer, Some(kept_later));
+    }
+
+    let resending = bank.in_incarnation(second);
+    let refusal = resending.pay(lost.clone()).await.unwrap_err();
+    assert!(refusal.to_string().contains("until bank 1 has"));
+    run_as(&cluster, "bank-1", &mark(second)).assert_ok();
+    let paid = resending.pay(lost).await.unwrap();
+    assert!(bank.last_kept_position(second).await.unwrap() >= Some(paid));
+}
