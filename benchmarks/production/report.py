@@ -92,6 +92,21 @@ def print_flow(samples: list[Sample]) -> None:
         )
 
 
+def print_calls(samples: list[Sample]) -> None:
+    """Prints which replicas the banks used in each second, and how long they waited there."""
+    print("second, and for each replica: calls to write, their p50/p99 (ms), and the cores that it used")
+    for second, (first, last) in enumerate(itertools.pairwise(samples)):
+        cells = []
+        for replica in sorted(first.replicas.keys() & last.replicas.keys()):
+            before, after = first.replicas[replica], last.replicas[replica]
+            ticks = after.user_ticks + after.kernel_ticks - before.user_ticks - before.kernel_ticks
+            calls = gain(first, last, replica, 'call_duration_seconds_count{kind="write"}')
+            waits = (quantile_ms(first, last, replica, 'call_duration_seconds{kind="write"}', it) for it in (0.5, 0.99))
+            cores = ticks / os.sysconf("SC_CLK_TCK") / (last.time - first.time)
+            cells.append(f"{replica}: {calls:5.0f} {'/'.join(f'{it:.0f}' for it in waits):>9} {cores:.2f}")
+        print(f"{second:3}", *cells, sep=" | ")
+
+
 def fullest(before: dict[str, Thread], after: dict[str, Thread], seconds: float) -> tuple[float, str]:
     """The greatest share of the time for which a thread ran or waited for a core, and that thread's figures."""
     found = [(0.0, "none")]

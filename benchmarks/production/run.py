@@ -22,6 +22,7 @@ from pathlib import Path
 import meters
 import report
 from addresses import CLIENT_PORT, REPLICAS
+from crowding import crowd
 from network import Network
 from scheme import AS_URGENT_AS_REPLICAS, Scheme
 from volumes import Volume
@@ -54,8 +55,10 @@ def parse_arguments() -> argparse.Namespace:
     add("--primary-fails-at", type=int, metavar="SECOND", help="begin with all sites up, and then lose the primary's")
     add("--silent", action="store_true", help="a lost site is cut off, and closes no socket (root)")
     add("--link-mb", type=int, metavar="MB", help="each replica can send this much in a second (root)")
-    add("--crowded", type=int, nargs=3, metavar=("CORES", "FROM", "TO"), help="confine a backup between these seconds")
+    add("--crowded", type=float, nargs=3, metavar=("CORES", "FROM", "TO"), help="confine a backup for these seconds")
     add("--crowd-distant", action="store_true", help="that backup is at the other site, and not beside the primary")
+    add("--crowd-primary", action="store_true", help="confine the primary instead")
+    add("--crowd-by-quota", action="store_true", help="its cores are a quota, as in a container (root)")
     add("--round-trip-ms", type=int, default=20, help="between sites")
     add("--put-ms", type=int, default=150, help="how long the store takes for a put")
     add("--get-ms", type=int, default=30, help="how long the store takes for a get")
@@ -146,7 +149,8 @@ def measure(scheme: Scheme, arguments: argparse.Namespace) -> bool:
     lost = (primary // 2 + 2) % 3
     if arguments.primary_fails_at is None:
         lose_site(scheme, arguments, lost)
-    crowded = (primary + 2) % 6 if arguments.crowd_distant else primary ^ 1
+    crowded = primary if arguments.crowd_primary else (primary + 2) % 6 if arguments.crowd_distant else primary ^ 1
+    crowding = scheme.cleanup.enter_context(ExitStack())
     if arguments.history:
         write_history(scheme, arguments)
     doors = [it for it in REPLICAS if it // 2 != lost or arguments.primary_fails_at is not None]
@@ -168,14 +172,17 @@ def measure(scheme: Scheme, arguments: argparse.Namespace) -> bool:
             lose_site(scheme, arguments, lost)
         if second == arguments.site_returns_at:
             return_site(scheme, arguments, lost)
-        if arguments.crowded and second in arguments.crowded[1:]:
-            scheme.confine(crowded, arguments.crowded[0] if second == arguments.crowded[1] else None)
+        if arguments.crowded and second == arguments.crowded[1]:
+            crowd(crowding, scheme, crowded, arguments.crowded[0], arguments.crowd_by_quota)
+        if arguments.crowded and second == arguments.crowded[2]:
+            crowding.close()
     report.print_replicas(samples[SETTLING_SECONDS:], scheme.primary() or 0)
     if arguments.site_returns_at is not None:
         report.print_return(samples[arguments.site_returns_at :], [2 * lost, 2 * lost + 1])
 
     if arguments.timeline:
         report.print_flow(samples)
+        report.print_calls(samples)
 
     try:
         status = load.wait(arguments.patience)

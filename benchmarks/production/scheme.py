@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -33,6 +33,7 @@ class Scheme:
     volumes: dict[int, Volume] = field(default_factory=dict)
     network: Network | None = None
     running: dict[int, subprocess.Popen[bytes]] = field(default_factory=dict)
+    children: list[subprocess.Popen[bytes]] = field(default_factory=list)
 
     def spawn(self, name: str, *words: object) -> subprocess.Popen[bytes]:
         """Starts a process, whose output goes to files of that name."""
@@ -40,6 +41,7 @@ class Scheme:
             child = subprocess.Popen(list(map(str, words)), stdin=subprocess.PIPE, stdout=output, stderr=errors)
         self.cleanup.callback(child.wait)
         self.cleanup.callback(child.kill)
+        self.children.append(child)
         return child
 
     def surround(self, program: Path, round_trip_ms: int, get_ms: int, put_ms: int) -> None:
@@ -81,13 +83,6 @@ class Scheme:
             process = self.running.pop(replica)
             process.kill()
             process.wait()
-
-    def confine(self, replica: int, cores: int | None) -> None:
-        """Leaves a replica only the last few of this process's cores, or gives it all of them again."""
-        chosen = sorted(os.sched_getaffinity(0))[-cores if cores else 0 :]
-        for task in Path(f"/proc/{self.running[replica].pid}/task").glob("*"):
-            with suppress(ProcessLookupError):
-                os.sched_setaffinity(int(task.name), chosen)
 
     def wipe(self, replica: int) -> None:
         """Empties a stopped replica's data directory."""
