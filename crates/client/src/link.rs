@@ -194,7 +194,8 @@ pub(crate) struct Link {
     incarnation: Option<Incarnation>,
     /// The previous link's connection, which is tried before dialing.
     kept: Option<Arc<Services>>,
-    opening: OnceLock<Shared<BoxFuture<'static, Opened>>>,
+    /// The attempt to open the link, and when it began.
+    opening: OnceLock<(Shared<BoxFuture<'static, Opened>>, Instant)>,
 }
 
 impl Link {
@@ -240,9 +241,14 @@ impl Link {
             let ended = |ended: Result<_, tokio::task::JoinError>| {
                 ended.unwrap_or_else(|error| (Err(Failure::transport(&error)), Instant::now()))
             };
-            task.map(ended).boxed().shared()
+            (task.map(ended).boxed().shared(), Instant::now())
         };
-        self.opening.get_or_init(begin).clone().await.0
+        self.opening.get_or_init(begin).0.clone().await.0
+    }
+
+    /// When the attempt to open the link began, if it has.
+    pub fn opening_since(&self) -> Option<Instant> {
+        self.opening.get().map(|&(_, began)| began)
     }
 
     /// Whether the link has opened successfully. A link that failed to open never tries again: see
@@ -269,7 +275,7 @@ impl Link {
     }
 
     fn opened(&self) -> Option<Opened> {
-        self.opening.get()?.clone().now_or_never()
+        self.opening.get()?.0.clone().now_or_never()
     }
 }
 

@@ -211,8 +211,8 @@ impl Route {
     /// next replica answers first, `link` fails as silent.
     pub async fn open(&self, link: &Arc<Link>) -> Result<Arc<Services>, Failure> {
         let overtaken = async {
-            let began = Instant::now();
-            sleep(self.options.attempt_timeout / SLOW_OPEN_DIVISOR).await;
+            let began = link.opening_since().unwrap_or_else(Instant::now);
+            sleep_until(began + self.options.attempt_timeout / SLOW_OPEN_DIVISOR).await;
             match self.parallel_link(link) {
                 Some(next) if next.open().await.is_ok() => Err(Failure::Silent(began.elapsed())),
                 _ => pending().await,
@@ -245,7 +245,14 @@ impl Route {
     pub async fn write_timeout(&self, services: &Services, left: Duration) {
         let began = Instant::now();
         let mut end = began + left;
-        if answer_by(end, services.is_up()).await.unwrap_or(false) {
+        let is_up = async {
+            tokio::select! {
+                biased;
+                is_up = services.is_up() => is_up,
+                never = self.open_next_early() => never,
+            }
+        };
+        if answer_by(end, is_up).await.unwrap_or(false) {
             // Extend the wait in small steps, each after a healthy status response, so that a
             // replica that fails during the wait is soon abandoned.
             end += self.options.attempt_timeout * EXTRA_WAIT_FACTOR;
@@ -258,6 +265,17 @@ impl Route {
             }
         }
         silence::lasts_until(end).await;
+    }
+
+    /// Waits as long as a status call may take, and then opens the next replica's link. The client is
+    /// about to move there, and a handshake takes several round trips. It never completes.
+    async fn open_next_early<T>(&self) -> T {
+        sleep(self.options.attempt_timeout / SLOW_OPEN_DIVISOR).await;
+        let next = self.state.lock().next();
+        if let Some(link) = self.renew_unless_current(next) {
+            link.open().await.ok();
+        }
+        pending().await
     }
 
     /// Completes when an unanswered attempt should be retried at another replica. `limit` is the

@@ -21,9 +21,9 @@ const MIN_TRANSFERS: usize = 4 * MAX_ITEMS;
 /// More would only wait unread at the replica, and increase what must be resent after a failure.
 const MAX_TRANSFERS: usize = 16 * MAX_ITEMS;
 /// After a stream has failed for a reason other than reported overload, the next may start with the
-/// requests of this many periods. The cluster may have been too busy to answer, and resending
-/// everything at once would make that worse.
-const PERIODS_AFTER_FAILURE: f64 = 0.5;
+/// requests of this many periods. That is the whole backlog of a fail-over, which would otherwise wait for
+/// a round trip while the new primary is at its slowest. After a longer outage, the decay leaves little.
+const PERIODS_AFTER_FAILURE: f64 = 2.0;
 /// It may always start with this many requests.
 const MIN_REQUESTS_AFTER_FAILURE: usize = 32;
 /// How many requests each answer adds to the window, unless the last failure was overload. After a
@@ -185,11 +185,11 @@ mod tests {
     }
 
     #[test]
-    fn a_stream_restarts_at_its_usual_pace_after_a_fail_over_and_gently_after_an_outage() {
+    fn a_stream_resends_its_backlog_at_once_after_a_fail_over_and_gently_after_an_outage() {
         let mut bank = Bank::at_its_usual_rate();
         bank.window.on_failure(bank.now + MILLISECOND * 200);
-        assert!((400..=800).contains(&bank.room()), "{}", bank.room());
-        bank.window.on_failure(bank.now + MILLISECOND * 3000);
+        assert!((1600..=3200).contains(&bank.room()), "{}", bank.room());
+        bank.window.on_failure(bank.now + MILLISECOND * 4000);
         assert_eq!(bank.room(), MIN_REQUESTS_AFTER_FAILURE);
     }
 }
