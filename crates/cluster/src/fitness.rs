@@ -33,6 +33,8 @@ pub struct Condition {
     pub is_disk_full: bool,
     /// Writes are halted because too few of the reachable replicas have disk space.
     pub is_cluster_full: bool,
+    /// This replica is a backup that is [short of processor time](crate::crowding).
+    pub is_shedding: bool,
     /// This replica is the primary, and its round trip to a majority has exceeded the configured
     /// timeout for a long time.
     pub is_remote: bool,
@@ -104,7 +106,7 @@ impl Fitness {
         } else if condition.is_remote || self.pull_rate.are_chronic() {
             Some(Reason::PoorLinks)
         } else {
-            self.is_slow(cx, condition).then_some(Reason::Slow)
+            (condition.is_shedding || self.is_slow(cx, condition)).then_some(Reason::Slow)
         }
     }
 

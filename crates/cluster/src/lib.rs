@@ -3,6 +3,7 @@
 
 pub mod acks;
 pub mod clock;
+pub mod crowding;
 pub mod failure_detector;
 pub mod fitness;
 pub mod founder;

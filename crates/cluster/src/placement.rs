@@ -139,15 +139,27 @@ impl Placement {
         round_trips.take(PERIODS).min().unwrap_or_default()
     }
 
-    /// On the primary: the backup to hand over to now, if any, and why.
-    pub fn due_successor(&self, cx: &Context, peers: &Peers) -> Option<(ReplicaId, Reason)> {
+    /// On the primary: the backup to hand over to now, if any, and why. The `less_crowded` backups have
+    /// much more processor time to spare than this replica.
+    pub fn due_successor(
+        &self,
+        cx: &Context,
+        peers: &Peers,
+        less_crowded: ReplicaSet,
+    ) -> Option<(ReplicaId, Reason)> {
+        if cx.now - self.view?.first_at < self.tenure(cx) {
+            return None;
+        }
+        let able = self.able_backups(cx, peers);
+        if let Some(successor) = best(able.filter(|it| less_crowded.contains(it.0))) {
+            return Some((successor, Reason::Slow));
+        }
         let (successor, reason) = self.better_placed(cx, peers)?;
         let periods = match reason {
             Reason::Preference => PERIODS_FOR_PREFERENCE,
             _ => PERIODS,
         };
-        let has_served = cx.now - self.view?.first_at >= self.tenure(cx);
-        (has_served && self.outplaced_for >= periods).then_some((successor, reason))
+        (self.outplaced_for >= periods).then_some((successor, reason))
     }
 
     /// On the primary: the best placed of these replicas that is fit to take over.
@@ -162,11 +174,7 @@ impl Placement {
         let own = self.own(cx, peers)?;
         let margin = cx.tuning.heartbeat;
         let own_links = links(cx, peers, cx.me);
-        // A successor that reached fewer replicas would hand the lead straight back.
-        let able = || {
-            self.fit_backups(cx, peers)
-                .filter(|it| own_links.minus(links(cx, peers, it.0)).is_empty())
-        };
+        let able = || self.able_backups(cx, peers);
         // One backup with a bad link must disturb nobody. But one that still enforces an old denial of
         // this replica's certificate can learn that it has ended only from another primary.
         let has_refused = |peer: ReplicaId| {
@@ -197,6 +205,17 @@ impl Placement {
             .map(|it| (it, Reason::PartlyCutOff))
             .or(nearer)
             .or(best(preferred).map(|it| (it, Reason::Preference)))
+    }
+
+    /// The fit backups that have all of this replica's links. Any other would hand the lead straight back.
+    fn able_backups(
+        &self,
+        cx: &Context,
+        peers: &Peers,
+    ) -> impl Iterator<Item = (ReplicaId, Place)> {
+        let own_links = links(cx, peers, cx.me);
+        self.fit_backups(cx, peers)
+            .filter(move |it| own_links.minus(links(cx, peers, it.0)).is_empty())
     }
 
     fn fit_backups(&self, cx: &Context, peers: &Peers) -> impl Iterator<Item = (ReplicaId, Place)> {

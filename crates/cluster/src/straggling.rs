@@ -191,7 +191,7 @@ fn usual_lag(cx: &Context) -> Duration {
 
 /// The fewest peers that must have applied more. When all are short of processor time, some two are
 /// always ahead, and could not take everybody's reads.
-fn better_readers(cx: &Context) -> usize {
+pub(crate) fn better_readers(cx: &Context) -> usize {
     cx.quorums.witnesses().max(BETTER_PEERS)
 }
 

@@ -292,6 +292,7 @@ pub(super) fn bodies() -> Vec<Body> {
             superblock_micros: 3,
             usual_micros: 4,
         }),
+        Body::Lateness { micros: 1 },
         Body::Archived { epochs: 1 },
         Body::Clock {
             sample: Box::new(gossip().clock_sample),

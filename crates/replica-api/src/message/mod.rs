@@ -220,6 +220,8 @@ pub enum Body {
     Place(Place) = 120,
     /// How long the sender's writes take. It is sent only while they are slow.
     DiskPace(DiskPace) = 220,
+    /// How long the sender is usually kept from running. It is sent only while that is noticeable.
+    Lateness { micros: u64 } = 221,
 
     /// A `DoViewChange` with its sender's lineage, or a `Heartbeat` with its view's.
     WithLineage(Box<(mendlog_vsr::Message, Lineage)>) = 60,
@@ -243,7 +245,9 @@ impl Body {
     /// The oldest wire version that this build speaks, and that has this kind of message.
     fn since(&self) -> WireVersion {
         match self {
-            Self::LedgerDigests(_) | Self::PullPart { .. } => WireVersion::V15,
+            Self::Lateness { .. } | Self::LedgerDigests(_) | Self::PullPart { .. } => {
+                WireVersion::V15
+            }
             Self::AcceptedTime(_)
             | Self::Announce(_)
             | Self::Answer { .. }
@@ -543,6 +547,7 @@ impl Message {
             Body::WithLineage(pair) => pair.0.kind(),
             Body::Place(_) => "place",
             Body::DiskPace(_) => "disk-pace",
+            Body::Lateness { .. } => "lateness",
             Body::Roster(_) => "roster",
             Body::Machine(_) => "machine",
             Body::DiskReport(_) => "testimony",

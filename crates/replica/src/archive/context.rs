@@ -42,6 +42,8 @@ pub(crate) struct ReplicaContext<'a> {
     pub would_prune: bool,
     /// Whether the cluster would serve as it should with this replica's state machine closed.
     pub can_be_spared: bool,
+    /// Whether this replica is so short of processor time that its peers should do the uploads.
+    pub is_shedding: bool,
     /// The rate limit for passes and for uploading a backlog, in bytes a second. There is no limit
     /// (`None`) while there is no client traffic.
     pub rate: Option<f64>,

@@ -424,6 +424,7 @@ impl Target {
         let may_write = replica.is_trusted && self.is_admitted && self.probes.outage().is_none();
         self.is_fit = may_write
             && cx.is_voter()
+            && !replica.is_shedding
             && replica.checkpoints.gap.is_none()
             && self.health == BucketHealth::Healthy
             && self.writes.count == 0

@@ -6,6 +6,7 @@ use std::time::Duration;
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_cluster::acks::{AckMonitor, Written};
 use mendlog_cluster::clock::Clocks;
+use mendlog_cluster::crowding::{Crowding, Work};
 use mendlog_cluster::fitness::{Condition, Fitness};
 use mendlog_cluster::gossip::Peers;
 use mendlog_cluster::health::Health;
@@ -37,6 +38,7 @@ pub(super) struct Cluster {
     fitness: Fitness,
     placement: Placement,
     straggling: Straggling,
+    crowding: Crowding,
     acks: AckMonitor,
     slow_disks: SlowDisks,
     alarms: Alarms,
@@ -59,6 +61,7 @@ impl Cluster {
             fitness: Fitness::default(),
             placement: Placement::default(),
             straggling: Straggling::default(),
+            crowding: Crowding::default(),
             acks: AckMonitor::default(),
             slow_disks: SlowDisks::default(),
             alarms: Alarms::default(),
@@ -183,6 +186,7 @@ impl Cluster {
                 self.placement.on_place(cx, from, place);
             }
             Body::DiskPace(pace) => self.slow_disks.on_report(cx, from, pace),
+            Body::Lateness { micros } => self.crowding.on_report(cx, from, micros),
             Body::Clock {
                 sample,
                 wants_reply,
@@ -484,6 +488,7 @@ impl Cluster {
             is_retiring: self.retiring,
             is_disk_full: self.health.is_full(cx),
             is_cluster_full: permits.is_cluster_full(),
+            is_shedding: self.crowding.is_shedding(),
             is_remote: node.is_remote(),
             commit: log.heard_commit(),
             applied: applier.applied().filter(|_| applier.skipped().is_none()),
@@ -502,7 +507,24 @@ impl Cluster {
         let leads = self
             .active
             .is_some_and(|view| cx.members.primary_of(view) == cx.me);
-        self.straggling.left_behind(cx).filter(|_| !leads)
+        let shed = self.crowding.is_shedding().then_some(LeftBehind::AllCalls);
+        shed.or_else(|| self.straggling.left_behind(cx))
+            .filter(|_| !leads)
+    }
+
+    /// Whether this replica is short of processor time, and what it sheds.
+    pub fn crowding(&self) -> &Crowding {
+        &self.crowding
+    }
+
+    /// Notes that this replica has just been kept from running for this long.
+    pub fn note_lateness(&mut self, lateness: Duration) {
+        self.crowding.note_lateness(lateness);
+    }
+
+    /// Judges whether it is crowded. Call it once in each gossip period.
+    pub fn measure_crowding(&mut self, cx: &mut Context, work: Work) {
+        self.crowding.end_period(cx, &self.peers, work);
     }
 
     /// Whether the state machine is known to be out of date.
@@ -536,7 +558,8 @@ impl Cluster {
     /// On the primary: the better placed backup to hand over to now, if any, and why. Beside a slow
     /// disk that every primary needs, a better place gains too little to pay for a view change.
     pub fn due_successor(&self, cx: &Context) -> Option<(ReplicaId, Reason)> {
-        let successor = self.placement.due_successor(cx, &self.peers);
+        let less_crowded = self.crowding.successors(cx, &self.peers);
+        let successor = self.placement.due_successor(cx, &self.peers, less_crowded);
         successor.filter(|_| self.slow_disks.awaited_write(cx, &self.peers) < cx.tuning.timeout)
     }
 

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use mendlog_base::{Head, Position};
+use mendlog_cluster::crowding::Work;
 use mendlog_replica_api::message::Gossip;
 use mendlog_replication::log::CommitRecorder;
 use mendlog_state::Manifest;
@@ -245,6 +246,18 @@ impl Replica {
         self.support
             .upkeep
             .observe_period(&mut self.cx, &period, log);
+        let work = Work {
+            log_rate: self.support.upkeep.budget().log_rate(),
+            applied: period.applied.blocks * BLOCK_SIZE as u64,
+            committed: log.commit().blocks * BLOCK_SIZE as u64,
+            lags: self.support.cluster.lags(&self.cx),
+            role: gossip.role,
+        };
+        self.support.cluster.measure_crowding(&mut self.cx, work);
+        // Commits do not wait for a spare replica, so it may as well use what processor time it has.
+        if let Some(pace) = self.support.cluster.crowding().pace().filter(|_| !is_spare) {
+            self.support.upkeep.limit_replay(pace);
+        }
     }
 
     /// The role to show operators. A process counts as recovering until it has served or has a wait,

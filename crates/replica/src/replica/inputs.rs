@@ -215,6 +215,7 @@ impl Replica {
             Body::Gossip(_)
             | Body::Place(_)
             | Body::DiskPace(_)
+            | Body::Lateness { .. }
             | Body::Clock { .. }
             | Body::ClockWithBound { .. }
             | Body::KnownTime { .. }

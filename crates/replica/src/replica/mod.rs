@@ -112,6 +112,16 @@ impl Replica {
         }
     }
 
+    /// Whether the load is so heavy that the host should [report its lateness](Self::note_lateness).
+    pub fn wants_lateness(&self) -> bool {
+        self.support.cluster.crowding().is_load_heavy()
+    }
+
+    /// Reports that the thread which polls this replica has just been kept from running for this long.
+    pub fn note_lateness(&mut self, lateness: Duration) {
+        self.support.cluster.note_lateness(lateness);
+    }
+
     /// The random number that identifies this start of the replica.
     pub fn boot_id(&self) -> u64 {
         self.cx.boot.0

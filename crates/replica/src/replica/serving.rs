@@ -265,6 +265,7 @@ impl Replica {
             start_to_check: self.start_to_check(),
             can_judge_start: self.state_at_start().is_some(),
             can_be_spared: self.can_be_spared(),
+            is_shedding: self.support.cluster.crowding().is_shedding(),
             wall: self.support.cluster.clocks().own_wall(),
         }
     }

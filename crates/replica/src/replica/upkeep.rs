@@ -50,6 +50,7 @@ pub(super) struct ServingFacts {
     pub can_judge_start: bool,
     /// Whether the state machine may be closed for a while.
     pub can_be_spared: bool,
+    pub is_shedding: bool,
     /// The time on this replica's own clock.
     pub wall: mendlog_base::Timestamp,
 }
@@ -151,6 +152,11 @@ impl Upkeep {
             cx.store
                 .keep_recent_log(blocks.min(MAX_UPLOAD_CACHE_BLOCKS));
         }
+    }
+
+    /// Limits applying to this many bytes of the log in a second, until the next period ends.
+    pub fn limit_replay(&mut self, rate: f64) {
+        self.budget.replay.set_to_keep(Some(rate));
     }
 
     /// Tells the budget how many scans are running.
@@ -313,6 +319,7 @@ impl Upkeep {
             can_judge_start: serving.can_judge_start,
             would_prune: self.pruner.would_prune(apply.checkpoints()),
             can_be_spared: serving.can_be_spared,
+            is_shedding: serving.is_shedding,
             wall: serving.wall,
             rate: self.budget.archive_rate,
             is_disk_strained: self.budget.is_strained(),

@@ -51,6 +51,13 @@ const LIGHT_BANK_DIVISOR: usize = 16;
 /// transfers.
 const HEADROOM_DIVISOR: usize = 2;
 
+/// After a change of primary, the limit is sized for the banks that were here before. One whose backlog alone is
+/// this many times the limit has moved here from a lost site, and would wait several round trips for room.
+const MOVED_BACKLOG: usize = 2;
+
+/// The limit is then raised to this many times the new primary's first burst.
+const FIRST_BURSTS: usize = 3;
+
 /// The writes that are in flight to one view's primary, and those that wait for room.
 #[derive(Default)]
 pub(super) struct Admission {
@@ -88,6 +95,8 @@ struct Pool {
     in_flight: usize,
     waiting: usize,
     window: CongestionWindow,
+    /// The limit to allow if a large bank moves here, and until when.
+    for_moved_banks: Option<(usize, Instant)>,
     /// What a slow disk may add to any write's latency.
     disk_delay: Duration,
     /// Whether room has been freed since the queues were last checked.
@@ -103,14 +112,18 @@ struct Pool {
 struct Flow {
     in_flight: usize,
     waiting: VecDeque<(Admitted, Instant)>,
+    /// How many transfers those writes have.
+    backlog: usize,
 }
 
 impl Admission {
-    /// Forgets every write, and lowers the limits for a new primary.
-    pub fn restart(&mut self, tuning: &Tuning) {
+    /// Forgets every write, and lowers the limits for a new primary, which may seal `first_burst`
+    /// transfers at once.
+    pub fn restart(&mut self, now: Instant, tuning: &Tuning, first_burst: usize) {
         for pool in [&mut self.small, &mut self.large] {
             *pool = Pool {
                 window: pool.window.for_new_path(tuning),
+                for_moved_banks: Some((FIRST_BURSTS * first_burst, now + tuning.new_view_period())),
                 ..Pool::default()
             };
         }
@@ -207,7 +220,15 @@ impl Pool {
             self.backlogged.push(write.tenant);
         }
         flow.waiting.push_back((write, now));
+        flow.backlog += write.transfers;
         self.waiting += write.transfers;
+        if flow.backlog > MOVED_BACKLOG * limit
+            && let Some((wider, until)) = self.for_moved_banks.take()
+            && now < until
+        {
+            self.window.widen(tuning, wider);
+            self.has_freed = true;
+        }
         None
     }
 
@@ -271,6 +292,7 @@ impl Pool {
                     break;
                 }
                 flow.waiting.pop_front();
+                flow.backlog -= write.transfers;
                 self.waiting -= write.transfers;
                 self.delay.observe(now, now - since);
             }

@@ -127,6 +127,11 @@ impl CongestionWindow {
         }
     }
 
+    /// Gives the window room for at least this many transfers.
+    pub fn widen(&mut self, tuning: &Tuning, transfers: usize) {
+        self.size = Some(self.size(tuning).max(transfers));
+    }
+
     /// Shrinks the window to one transfer, for a path that may be too slow even for the initial size.
     pub fn collapse(&mut self) {
         self.size = Some(1);

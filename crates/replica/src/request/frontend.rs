@@ -165,7 +165,7 @@ impl Frontend {
         }
         self.denials = denials;
         // The primary drops the writes that were checked against the earlier set.
-        self.restart_admission(cx);
+        self.restart_admission(cx, 0);
     }
 
     /// Registers a client's write. If `state_machine` shows that the request has already run, the
@@ -494,16 +494,18 @@ impl Frontend {
 
     /// Forwards admitted writes to this view's primary, and resends those that seem lost. A write
     /// that waits too long for admission is rejected: with `halt` if writes are halted, and
-    /// otherwise as overloaded. `read_clocks` gives the upper bound on the time.
+    /// otherwise as overloaded. `read_clocks` gives the upper bound on the time. A new primary
+    /// may seal `first_burst` transfers at once.
     pub fn forward(
         &mut self,
         cx: &mut Context,
         view: View,
+        first_burst: usize,
         halt: Option<Rejection>,
         read_clocks: impl FnOnce(&Context) -> Option<Timestamp>,
     ) {
         if self.sent_in.replace(view) != Some(view) {
-            self.restart_admission(cx);
+            self.restart_admission(cx, first_burst);
         }
         let mut outgoing = Vec::new();
         if !self.calls.is_empty() && cx.due(self.resend_at) {
@@ -672,9 +674,9 @@ impl Frontend {
 
     /// Puts every open write through admission again, because the primary has changed. The new
     /// primary has none of these writes and its throughput is unknown, so it should not be sent
-    /// every replica's backlog at once while it is starting its view.
-    fn restart_admission(&mut self, cx: &Context) {
-        self.admission.restart(&cx.tuning);
+    /// the backlog of a long outage at once while it is starting its view.
+    fn restart_admission(&mut self, cx: &Context, first_burst: usize) {
+        self.admission.restart(cx.now, &cx.tuning, first_burst);
         self.unoffered = self.first;
         self.checked.clear();
         for write in self

@@ -11,6 +11,7 @@ mod clock;
 mod events;
 
 mod inline;
+mod lateness;
 mod pace;
 mod pool;
 mod timer;
@@ -39,6 +40,7 @@ pub use clock::Clock;
 use events::EventLog;
 
 use inline::InlineJobs;
+use lateness::LatenessProbe;
 use pace::{Pace, Rest};
 use pool::Pools;
 use timer::Timer;
@@ -99,11 +101,15 @@ impl Driver {
     async fn run(mut self, mut timer: Timer, security: Security) {
         let mut logged = LoggedDenials::default();
         let mut watermark = None;
+        let mut probe = LatenessProbe::default();
         let mut inputs = Vec::new();
         let mut calls = Vec::new();
         let mut effects = Vec::new();
         loop {
             let now = self.clock.now();
+            if let Some(lateness) = probe.measure(now.instant, self.replica.wants_lateness()) {
+                self.replica.note_lateness(lateness);
+            }
             let taken = inputs.len() + usize::from(!calls.is_empty());
             inputs.drain(..).for_each(|input| self.take(now, input));
             if !calls.is_empty() {
@@ -140,6 +146,7 @@ impl Driver {
             let committed = self.replica.committed().position;
             (self.pace).on_turn(now.instant, taken, committed, processor_time);
             self.replica.set_busy(self.pace.is_busy());
+            let deadline = deadline.min(probe.deadline().unwrap_or(deadline));
             self.wait(&mut timer, now.instant, deadline).await;
             self.inbox.collect(&mut inputs, &mut calls);
         }

@@ -616,6 +616,9 @@ impl World {
             .flatten()
             .for_each(|limit| *limit = now + call_timeout);
         process.next_poll = None;
+        if !clock_stood_still {
+            process.replica.note_lateness(now - since);
+        }
         self.trace(format_args!("r{me} resumes"));
         // A real process's threads wake in no particular order, so shuffle the queued events.
         for event in backlog {

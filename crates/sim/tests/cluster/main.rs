@@ -20,6 +20,7 @@ mod clocks;
 mod cold_start;
 mod compact_entries;
 mod congestion;
+mod crowding;
 mod damaged_start;
 mod denials;
 mod disk_faults;

@@ -363,7 +363,9 @@ impl Requests {
             && support.permits.forwarding.is_ok()
         {
             let read_clocks = |cx: &Context| support.cluster.latest_time(cx, replication.log());
-            self.frontend.forward(cx, view, refusal, read_clocks);
+            let first_burst = support.cluster.fitness().first_burst();
+            self.frontend
+                .forward(cx, view, first_burst, refusal, read_clocks);
         }
         self.deliver_loopback(cx, replication, support);
         self.admit_early_writes(cx, replication, support);
