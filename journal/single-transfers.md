@@ -56,4 +56,4 @@ One more run of `peak` is left out. Its host took 4.8 cores, and its p50 was 21.
 I expected a primary's driver that is 96% busy to be much of the wait. It is not: taking its sockets away gains 3 to 4%, as [an earlier attempt](the-commit-thread.md) also found.
 [Over half of the wait is the three durable writes](timeline-of-a-payment.md) on a shared disk. In `mixed`, a hold needs two round trips, which are 20 ms of the goal's 23, until there is [a third clock](a-third-clock.md).
 
-**Spaced turns look free in `mixed`,** and cost 2 ms in production and 1.7 in `peak`. A rule that could tell those apart was not found in time. It is the first thing to try next.
+**Spaced turns look free in `mixed`,** and cost 2 ms in production and 1.7 in `peak`. A rule that could tell those apart was not found in time. [The driver's pace](the-drivers-pace.md) has since found one.
