@@ -102,8 +102,19 @@ fn spread(number: u64) -> u64 {
 /// Does the same as [`take`], with no branch on the count of bytes.
 #[inline(always)]
 pub fn take_branchless(bytes: &mut &[u8]) -> Option<u64> {
+    take_by_word(bytes, in_word)
+}
+
+/// Does the same as [`take_branchless`], and sooner if numbers are nearly always below 2^28.
+#[inline(always)]
+pub fn take_small(bytes: &mut &[u8]) -> Option<u64> {
+    take_by_word(bytes, small_in_word)
+}
+
+#[inline(always)]
+fn take_by_word(bytes: &mut &[u8], decode: fn(u64) -> Option<(u64, usize)>) -> Option<u64> {
     let word = bytes.first_chunk().copied().map(u64::from_le_bytes);
-    let Some((number, length)) = word.and_then(in_word) else {
+    let Some((number, length)) = word.and_then(decode) else {
         return take(bytes);
     };
     *bytes = &bytes[length..];

@@ -24,8 +24,10 @@ pub struct LeafBatch {
     /// For each waiting leaf, the padded input of its commitment, and its own padded input.
     openings: Vec<Aligned<1>>,
     leaves: Vec<Aligned<LEAF_BLOCKS>>,
-    /// How many blocks each waiting leaf has.
-    lengths: Vec<u8>,
+    /// The indexes of the waiting leaves that have each number of blocks. Leaves that are hashed together
+    /// all take as long as the longest.
+    by_length: [Vec<u8>; LEAF_BLOCKS + 1],
+    count: usize,
     hashes: Vec<TreeHash>,
 }
 
@@ -39,7 +41,8 @@ impl Default for LeafBatch {
         Self {
             openings: vec![Aligned([opening[0]]); LEAVES_PER_PASS],
             leaves: vec![Aligned(leaf); LEAVES_PER_PASS],
-            lengths: Vec::with_capacity(LEAVES_PER_PASS),
+            by_length: Default::default(),
+            count: 0,
             hashes: Vec::new(),
         }
     }
@@ -52,18 +55,19 @@ impl LeafBatch {
     /// Where to write the next entry, before calling [`push_written`](Self::push_written).
     #[inline(always)]
     pub fn room(&mut self) -> &mut [u8] {
-        let bytes = self.leaves[self.lengths.len()].0.as_flattened_mut();
+        let bytes = self.leaves[self.count].0.as_flattened_mut();
         &mut bytes[ENTRY_START..][..Self::ROOM]
     }
 
     /// Adds the leaf whose entry is the first `length` bytes of [`room`](Self::room).
     #[inline(always)]
     pub fn push_written(&mut self, opening: Opening, length: usize) {
-        let nth = self.lengths.len();
+        let nth = self.count;
         self.openings[nth].0[0][1..][..Opening::SIZE].copy_from_slice(&opening.to_bytes());
         let blocks = pad_in_place(&mut self.leaves[nth].0, ENTRY_START + length);
-        self.lengths.push(blocks as u8);
-        if self.lengths.len() == LEAVES_PER_PASS {
+        self.by_length[blocks].push(nth as u8);
+        self.count += 1;
+        if self.count == LEAVES_PER_PASS {
             self.hash_waiting();
         }
     }
@@ -89,34 +93,24 @@ impl LeafBatch {
 
     #[inline(never)]
     fn hash_waiting(&mut self) {
-        let count = self.lengths.len();
+        let count = std::mem::take(&mut self.count);
         hash_each_padded(
             count,
             |nth| &self.openings[nth].0,
             |nth, hash| self.leaves[nth].0[0][2..ENTRY_START].copy_from_slice(&hash),
         );
 
-        // Leaves that are hashed together all take as long as the longest, so sort them by length.
-        let mut next = [0; LEAF_BLOCKS + 1];
-        (self.lengths.iter()).for_each(|&length| next[usize::from(length)] += 1);
-        let mut start = 0;
-        for place in &mut next {
-            start += std::mem::replace(place, start);
+        let mut sorted = Vec::with_capacity(count);
+        for (length, leaves) in self.by_length.iter_mut().enumerate() {
+            sorted.extend(leaves.drain(..).map(|nth| (usize::from(nth), length)));
         }
-        let mut order = [0; LEAVES_PER_PASS];
-        for (nth, &length) in self.lengths.iter().enumerate() {
-            order[next[usize::from(length)]] = nth;
-            next[usize::from(length)] += 1;
-        }
-
         let first = self.hashes.len();
         self.hashes.resize(first + count, TreeHash::default());
         hash_each_padded(
             count,
-            |rank| &self.leaves[order[rank]].0[..usize::from(self.lengths[order[rank]])],
-            |rank, hash| self.hashes[first + order[rank]] = hash,
+            |rank| &self.leaves[sorted[rank].0].0[..sorted[rank].1],
+            |rank, hash| self.hashes[first + sorted[rank].0] = hash,
         );
-        self.lengths.clear();
     }
 }
 

@@ -19,7 +19,6 @@ use mendlog_store::{
 };
 
 const BATCH: u64 = 8000;
-const PREFETCH_DISTANCE: usize = 16;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let argument = |nth, default| {
@@ -151,15 +150,11 @@ impl Index {
         assert!(found.iter().all(Option::is_none));
         self.costs.blocks_read += self.disk.blocks_read() - before;
 
-        self.costs.claim.time(|| {
-            for (nth, &key) in keys.iter().enumerate() {
-                if let Some(&coming) = keys.get(nth + PREFETCH_DISTANCE) {
-                    self.memtable.prefetch(std::iter::once(coming));
-                }
-                self.keys += 1;
-                assert!(self.memtable.claim(key, Position(self.keys)));
-            }
-        });
+        let positions = (self.keys + 1..).map(Position);
+        let claims = Vec::from_iter(keys.into_iter().zip(positions));
+        let lost = self.costs.claim.time(|| self.memtable.claim_all(&claims));
+        assert!(lost.is_empty());
+        self.keys += BATCH;
         Ok(())
     }
 

@@ -27,8 +27,6 @@ use crate::work::{self, BoxedWork, STEP_BLOCKS};
 const KEYS_PER_TURN: usize = 1024;
 /// How many entries a reader scans for one bank's feed before it releases the lock for `apply`.
 const ENTRIES_PER_TURN: usize = 8192;
-/// How many keys have their memtable buckets prefetched into the processor's cache at once.
-const PREFETCH_KEYS: usize = 48;
 
 /// How many entries' records are stored together, so that growing never copies much.
 const CHUNK_ENTRIES: usize = 32 * GROUP_RECORDS;
@@ -219,16 +217,7 @@ impl OpenSegment {
             .chunks(KEYS_PER_TURN)
             .zip(found.chunks_mut(KEYS_PER_TURN))
         {
-            let keys = self.keys.read();
-            for (wanted, found) in wanted
-                .chunks(PREFETCH_KEYS)
-                .zip(found.chunks_mut(PREFETCH_KEYS))
-            {
-                keys.prefetch(wanted.iter().copied());
-                for (&key, found) in wanted.iter().zip(found) {
-                    *found = found.or_else(|| keys.get(key));
-                }
-            }
+            self.keys.read().get_all(wanted, found);
         }
     }
 

@@ -62,9 +62,10 @@ impl OutcomeRecord {
         Self(low, high)
     }
 
-    /// The inverse of [`Self::accepted`]. Returns `None` for any other record.
+    /// The inverse of [`Self::accepted`]. Returns `None` for any other record. It reads the record in place,
+    /// since words that straddle the pieces of a copy would wait for those.
     #[inline(always)]
-    pub fn links(self) -> Option<[PackedLink; 2]> {
+    pub fn links(&self) -> Option<[PackedLink; 2]> {
         let word = |at: usize| u64::from_le_bytes(*self.0[at..].first_chunk().expect("a word"));
         let debit = word(0) >> TAG_BITS & LINK_MASK as u64;
         let credit = word(Self::SIZE - 8) >> (u64::BITS - LINK_BITS);
@@ -78,7 +79,7 @@ impl OutcomeRecord {
 
     /// Whether the entry was accepted.
     #[inline(always)]
-    pub fn is_accepted(self) -> bool {
+    pub fn is_accepted(&self) -> bool {
         self.0[0] & ((1 << TAG_BITS) - 1) == ACCEPTED
     }
 

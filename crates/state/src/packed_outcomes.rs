@@ -8,6 +8,7 @@
 
 use std::ops::Range;
 
+use mendlog_base::memory::prefetch_later;
 use mendlog_base::{Position, x86_v3};
 use mendlog_ledger::PackedLink;
 use mendlog_store::{BODY_SIZE, Block, Damage, Store, Table};
@@ -140,6 +141,7 @@ pub(crate) fn encode<'a>(
         ends.clear();
     };
     for (group, position) in groups.zip((first.0..).step_by(GROUP_RECORDS)) {
+        prefetch_later(group);
         let length = x86_v3!(put_group(group, Position(position), &mut bytes[used..]));
         if 1 + 2 * (ends.len() + 1) + used + length > BODY_SIZE {
             close(&mut ends, &bytes[..used]);

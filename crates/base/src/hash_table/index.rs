@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 pub use self::builder::IndexBuilder;
 use super::{Pages, Slab, Slot, Tag};
 use crate::lanes;
-use crate::memory::{Burst, Line, prefetch};
+use crate::memory::{Burst, Line, load_all};
 
 const BUCKET_BITS: u32 = 9;
 const BUCKETS: usize = 1 << BUCKET_BITS;
@@ -136,7 +136,7 @@ impl Index {
         })
     }
 
-    /// Lists the tags' first buckets in `room`, and prefetches them back to back.
+    /// Lists the tags' first buckets in `room`, and loads them back to back.
     #[inline(always)]
     fn fetch_buckets<'a, 'b>(
         &'a self,
@@ -147,7 +147,7 @@ impl Index {
         for (bucket, &tag) in buckets.iter_mut().zip(tags) {
             *bucket = self.home_bucket(tag);
         }
-        buckets.iter().for_each(|&bucket| prefetch(bucket));
+        load_all(buckets, |bucket| bucket.len);
         buckets
     }
 

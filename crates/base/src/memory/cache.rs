@@ -1,7 +1,8 @@
 //! Software prefetching. Look-ups in the large in-memory tables nearly always miss the processor's
 //! cache, and prefetching lets several misses overlap.
 
-const CACHE_LINE: usize = 64;
+/// The size of a cache line, in bytes.
+pub const CACHE_LINE: usize = 64;
 
 /// An address that is only ever prefetched, and so need not be valid.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,6 +78,16 @@ impl Burst {
     }
 }
 
+/// Brings items into the cache, and waits for them. `read` gives any small field of one.
+///
+/// A processor may drop prefetches when it has many misses under way. A load is never dropped, and in
+/// a loop this short, as many of those overlap as the processor allows.
+#[inline(never)]
+pub fn load_all<T>(items: &[&T], read: impl Fn(&T) -> u16) {
+    items.iter().for_each(|&item| prefetch(item));
+    std::hint::black_box(items.iter().fold(0, |bits, item| bits | read(item)));
+}
+
 /// Starts bringing `value` into the cache, so that several misses can be waited for at once.
 #[inline]
 pub fn prefetch<T>(value: &T) {
@@ -99,6 +110,17 @@ pub fn prefetch_unaligned<T>(value: &T) {
     prefetch_all(value);
     let end = std::ptr::from_ref(value).wrapping_add(1).cast::<i8>();
     prefetch_address(end.wrapping_sub(1));
+}
+
+/// Prefetches memory some way past an item of a list that is being read in order. The processor's own
+/// prefetching starts anew in each small page, and so hides little of the wait for a cold list.
+#[inline(always)]
+pub fn prefetch_later<T: ?Sized>(item: &T) {
+    const LEAD: usize = 32 * CACHE_LINE;
+    let start = std::ptr::from_ref(item).cast::<i8>().wrapping_add(LEAD);
+    for line in 0..size_of_val(item).div_ceil(CACHE_LINE) {
+        prefetch_address(start.wrapping_add(line * CACHE_LINE));
+    }
 }
 
 /// Prefetches memory a little past the end of a list that is about to grow by one item. A write

@@ -8,11 +8,9 @@
 //! prefetch that misses the TLB stalls the processor unless it overlaps with others.
 
 use std::hint::select_unpredictable;
-use std::num::NonZeroU32;
 
 use mendlog_base::hash_table::{Slot, Tag};
 use mendlog_base::memory::{Burst, Line, prefetch_all};
-use mendlog_base::x86_v3;
 
 use crate::{BankId, Caller, Ledger, Prepared, PreparedBatch, PreparedTransfer};
 
@@ -66,11 +64,6 @@ impl<'a> Lookahead<'a> {
 
     #[inline(never)]
     fn step(&mut self, ledger: &Ledger) {
-        x86_v3!(self.advance_windows(ledger));
-    }
-
-    #[inline(always)]
-    fn advance_windows(&mut self, ledger: &Ledger) {
         let newest = self.next / WINDOW;
         self.next += WINDOW;
         let accounts = &ledger.accounts;
@@ -160,7 +153,7 @@ impl<'a> Lookahead<'a> {
         let earlier = &self.holds[window.wrapping_sub(1) % KEPT];
         let lanes = |mut bits: u32| {
             std::iter::from_fn(move || {
-                let lane = NonZeroU32::new(bits)?.trailing_zeros();
+                let lane = bits.checked_ilog2()?;
                 bits ^= 1 << lane;
                 Some(lane as usize % WINDOW)
             })

@@ -3,7 +3,7 @@
 //! Every transfer goes through the same [rules](super::rules). They are compiled once more for each
 //! common kind of transfer, where the tests and the steps that other kinds need fall away.
 
-use mendlog_base::{Position, x86_v3};
+use mendlog_base::Position;
 
 use super::rules::Attempt;
 use super::{Applied, EntryContext, Lookahead, UnusedIds, are_linked, outcome_of};
@@ -104,17 +104,6 @@ impl Ledger {
     /// with no terms. Returns the index of the next.
     #[inline(never)]
     fn run_alike(
-        &mut self,
-        run: &mut Run<impl FnMut(Applied)>,
-        nth: usize,
-        operations: &[Prepared],
-        expected: impl Fn(Kind) -> Kind,
-    ) -> usize {
-        x86_v3!(self.run_while_alike(run, nth, operations, expected))
-    }
-
-    #[inline(always)]
-    fn run_while_alike(
         &mut self,
         run: &mut Run<impl FnMut(Applied)>,
         mut nth: usize,

@@ -9,16 +9,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use mendlog_base::memory::{Burst, prefer_huge_pages, prefetch_all, prefetch_beyond};
-use mendlog_base::{Position, lanes};
+use mendlog_base::memory::{
+    Line, prefer_huge_pages, prefetch_all, prefetch_beyond, prefetch_later,
+};
+use mendlog_base::{Position, lanes, x86_v3};
 use parking_lot::Mutex;
 
 use super::key::{AnyBankKey, Key, Pair, mix};
 use super::stamp::Stamp;
 
 const CHUNK_PAIRS: usize = 4096;
-/// How many claims have their entries prefetched at once.
-const PREFETCH_CLAIMS: usize = 48;
+/// How many keys have their entries prefetched at once.
+const WINDOW: usize = 48;
 
 /// A probe begins at a multiple of this many entries, and compares that many at once.
 const GROUP: usize = 8;
@@ -131,20 +133,30 @@ impl Memtable {
         self.len == 0
     }
 
-    /// Prefetches the entries of these keys, to speed up a `claim` or `get` that follows soon.
-    #[inline]
-    pub fn prefetch(&self, keys: impl Iterator<Item = Key>) {
-        Burst::of(|burst| {
-            for key in keys {
-                burst.add(&self.table[self.first_place(self.hash(key))]);
-            }
-        });
+    /// Returns the hashes of up to a [`WINDOW`] of keys, and prefetches their entries.
+    #[inline(always)]
+    fn prefetch(&self, keys: impl Iterator<Item = Key>) -> [u64; WINDOW] {
+        let mut hashes = [0; WINDOW];
+        let mut lines = [Line::of(self); WINDOW];
+        let mut count = 0;
+        for ((hash, line), key) in hashes.iter_mut().zip(&mut lines).zip(keys) {
+            *hash = self.hash(key);
+            *line = Line::of(self.table.as_ptr().wrapping_add(self.first_place(*hash)));
+            count += 1;
+        }
+        Line::fetch_all(&lines[..count]);
+        hashes
     }
 
     /// Returns the position of the first entry that used `key`.
-    #[inline(always)]
+    #[inline]
     pub fn get(&self, key: Key) -> Option<Position> {
-        let Probe::Found { first, .. } = self.probe(key) else {
+        self.get_hashed(key, self.hash(key))
+    }
+
+    #[inline(always)]
+    fn get_hashed(&self, key: Key, hash: u64) -> Option<Position> {
+        let Probe::Found { first, .. } = self.probe_hashed(key, hash) else {
             return None;
         };
         let pair = self.pair(first);
@@ -152,6 +164,22 @@ impl Memtable {
             return Some(pair.position());
         }
         self.shared_ids.get(&(first, key.low)).copied()
+    }
+
+    /// Sets each item of `found` to its key's position, if that is here and the item is not set yet.
+    pub fn get_all(&self, keys: &[Key], found: &mut [Option<Position>]) {
+        x86_v3!({
+            let mut unfetched = keys.iter().copied();
+            let mut next = self.prefetch(unfetched.by_ref());
+            for (keys, found) in keys.chunks(WINDOW).zip(found.chunks_mut(WINDOW)) {
+                let hashes = std::mem::replace(&mut next, self.prefetch(unfetched.by_ref()));
+                for ((&key, &hash), found) in keys.iter().zip(&hashes).zip(found) {
+                    if let Some(position) = self.get_hashed(key, hash) {
+                        found.get_or_insert(position);
+                    }
+                }
+            }
+        });
     }
 
     /// Appends to `found` the position of every key that matches `wanted`, in order.
@@ -167,12 +195,17 @@ impl Memtable {
 
     /// Maps `key` to `position`, unless it is already in the table. Returns whether it was
     /// inserted.
-    #[inline(always)]
+    #[inline]
     pub fn claim(&mut self, key: Key, position: Position) -> bool {
+        self.claim_hashed(key, self.hash(key), position)
+    }
+
+    #[inline(always)]
+    fn claim_hashed(&mut self, key: Key, hash: u64, position: Position) -> bool {
         if self.len >= self.table.len() / 4 * 3 {
             self.grow();
         }
-        match self.probe(key) {
+        match self.probe_hashed(key, hash) {
             Probe::Vacant { place, hash_bits } => {
                 self.table[place] = hash_bits | (self.len as u32 + 1)
             }
@@ -193,18 +226,20 @@ impl Memtable {
     /// Makes each claim in turn, and returns the positions of those whose keys had other owners.
     pub fn claim_all(&mut self, claims: &[(Key, Position)]) -> Vec<Position> {
         let mut lost = Vec::new();
-        let mut unread = claims.chunks(PREFETCH_CLAIMS).skip(2);
-        let mut unfetched = claims.iter().map(|&(key, _)| key);
-        self.prefetch(unfetched.by_ref().take(PREFETCH_CLAIMS));
-        for claims in claims.chunks(PREFETCH_CLAIMS) {
-            self.prefetch(unfetched.by_ref().take(PREFETCH_CLAIMS));
-            prefetch_all(unread.next().unwrap_or_default());
-            for &(key, position) in claims {
-                if !self.claim(key, position) {
-                    lost.push(position);
+        x86_v3!({
+            let mut unread = claims.chunks(WINDOW).skip(2);
+            let mut unfetched = claims.iter().map(|&(key, _)| key);
+            let mut next = self.prefetch(unfetched.by_ref());
+            for claims in claims.chunks(WINDOW) {
+                let hashes = std::mem::replace(&mut next, self.prefetch(unfetched.by_ref()));
+                prefetch_all(unread.next().unwrap_or_default());
+                for (&(key, position), &hash) in claims.iter().zip(&hashes) {
+                    if !self.claim_hashed(key, hash, position) {
+                        lost.push(position);
+                    }
                 }
             }
-        }
+        });
         lost
     }
 
@@ -280,12 +315,14 @@ impl Memtable {
     /// Returns the pairs of one chunk, in insertion order, each with its key's stamp.
     pub(super) fn chunk(&self, nth: usize) -> impl Iterator<Item = (Pair, Stamp)> {
         let pairs = self.chunks[nth].iter();
-        pairs.map(|&(pair, stamp)| {
-            (
-                pair.kept_if(self.is_kept(pair.key(), pair.position())),
-                stamp,
-            )
-        })
+        pairs
+            .inspect(|it| prefetch_later(*it))
+            .map(|&(pair, stamp)| {
+                (
+                    pair.kept_if(self.is_kept(pair.key(), pair.position())),
+                    stamp,
+                )
+            })
     }
 
     #[inline]
@@ -298,10 +335,14 @@ impl Memtable {
         self.chunks[index / CHUNK_PAIRS][index % CHUNK_PAIRS].0
     }
 
-    #[inline(always)]
+    #[inline]
     fn probe(&self, key: Key) -> Probe {
+        self.probe_hashed(key, self.hash(key))
+    }
+
+    #[inline(always)]
+    fn probe_hashed(&self, key: Key, hash: u64) -> Probe {
         let mask = (self.table.len() - 1) as u32;
-        let hash = self.hash(key);
         let hash_bits = (hash >> 32) as u32 & !mask;
         let is_same_id = |other: Key| {
             other.high == key.high && other.kind() == key.kind() && self.hash(other) == hash
@@ -335,11 +376,12 @@ impl Memtable {
     #[cold]
     fn grow(&mut self) {
         self.table = empty_table(table_size(2 * self.table.len()));
-        for start in (0..self.len).step_by(MIN_ENTRIES) {
-            let indexes = start..self.len.min(start + MIN_ENTRIES);
-            self.prefetch(indexes.clone().map(|index| self.pair(index).key()));
-            for index in indexes {
-                if let Probe::Vacant { place, hash_bits } = self.probe(self.pair(index).key()) {
+        for start in (0..self.len).step_by(WINDOW) {
+            let indexes = start..self.len.min(start + WINDOW);
+            let hashes = self.prefetch(indexes.clone().map(|index| self.pair(index).key()));
+            for (index, hash) in indexes.zip(hashes) {
+                let probe = self.probe_hashed(self.pair(index).key(), hash);
+                if let Probe::Vacant { place, hash_bits } = probe {
                     self.table[place] = hash_bits | (index as u32 + 1);
                 }
             }

@@ -13,6 +13,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
+use mendlog_base::memory::prefetch_later;
 use mendlog_base::{Level, Position};
 use mendlog_ledger::{BankId, Caller, Clients, Operation, RequestId, Seen, TransferId};
 use mendlog_store::{Batch, Damage};
@@ -324,6 +325,7 @@ fn claims_of(decoded: &Decoded, repeated: &[bool]) -> Vec<(Key, Position)> {
             .iter()
             .zip(0..)
         {
+            prefetch_later(operation);
             let Some(id) = operation.as_transfer().map(|it| it.id) else {
                 continue;
             };

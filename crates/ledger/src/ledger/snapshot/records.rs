@@ -1,10 +1,9 @@
 //! The encoding of each kind of record in a snapshot, with its encoder and decoder side by side.
 
-use std::hint::select_unpredictable;
 use std::time::Duration;
 
 use mendlog_base::hash_table::Slot;
-use mendlog_base::{Position, Timestamp, varint};
+use mendlog_base::{Position, Timestamp, lanes, varint};
 
 use super::stored_hold::{Placement, StoredHold};
 use crate::accounts::Balances;
@@ -73,7 +72,7 @@ pub(super) fn put_balances(out: &mut Vec<u8>, balances: &Balances, previous: &mu
 /// The most bytes that [`write_balances`] touches.
 pub(super) const BALANCES_ROOM: usize = 4 * varint::MAX_SIZE;
 
-/// Like [`put_balances`], but writes at the start of `out`, and returns the length. Which numbers
+/// Like [`put_balances`], but writes at the start of `out`, and returns the length. Which amounts
 /// are left out varies at random, so that takes no branch.
 #[inline(always)]
 pub(super) fn write_balances(
@@ -88,24 +87,41 @@ pub(super) fn write_balances(
         newest,
     } = balances;
     let flags = (u64::from(held != 0) * HAS_HELD) | (u64::from(balance != 0) * HAS_BALANCE);
-    let step = newest.0.wrapping_sub(previous.0).cast_signed();
-    *previous = select_unpredictable(count != 0, newest, *previous);
     let mut length = 0;
     for (number, is_written) in [
         (count << 2 | flags, true),
         (varint::zigzag(balance), balance != 0),
         (held, held != 0),
-        (varint::zigzag(step), count != 0),
     ] {
         let room = out[length..].first_chunk_mut().expect("there is room");
         length += varint::write(room, number) * usize::from(is_written);
     }
-    length
+    length + write_link(&mut out[length..], (count != 0).then_some(newest), previous)
+}
+
+/// Writes the last of an account's numbers, if it has had a transfer, and returns the length.
+#[inline(always)]
+fn write_link(out: &mut [u8], newest: Option<PackedLink>, previous: &mut PackedLink) -> usize {
+    newest.map_or(0, |newest| {
+        let step = newest.0.wrapping_sub(std::mem::replace(previous, newest).0);
+        let room = out.first_chunk_mut().expect("there is room");
+        varint::write(room, varint::zigzag(step.cast_signed()))
+    })
 }
 
 /// Decodes what [`put_balances`] wrote.
 #[inline(always)]
 pub(super) fn take_balances(bytes: &mut &[u8], previous: &mut PackedLink) -> Option<Balances> {
+    let mut balances = take_amounts(bytes)?;
+    if balances.count != 0 {
+        balances.newest = take_link(bytes, previous)?;
+    }
+    Some(balances)
+}
+
+/// Decodes the numbers before the link.
+#[inline(always)]
+fn take_amounts(bytes: &mut &[u8]) -> Option<Balances> {
     let first = varint::take_branchless(bytes)?;
     let mut balances = Balances {
         count: first >> 2,
@@ -117,11 +133,89 @@ pub(super) fn take_balances(bytes: &mut &[u8], previous: &mut PackedLink) -> Opt
     if first & HAS_HELD != 0 {
         balances.held = varint::take_branchless(bytes).filter(|&held| held != 0)?;
     }
-    if balances.count != 0 {
-        previous.0 = previous.0.checked_add_signed(varint::take_signed(bytes)?)?;
-        balances.newest = *previous;
-    }
     Some(balances)
+}
+
+#[inline(always)]
+fn take_link(bytes: &mut &[u8], previous: &mut PackedLink) -> Option<PackedLink> {
+    previous.0 = previous.0.checked_add_signed(varint::take_signed(bytes)?)?;
+    Some(*previous)
+}
+
+/// An account's balances that are still encoded, apart from the link. Only that depends on the account
+/// before, so a merge copies the rest.
+#[derive(Clone, Copy)]
+pub(super) struct EncodedBalances {
+    /// How far from the end of the bytes the other numbers begin.
+    from_end: u32,
+    size: u8,
+    has_link: bool,
+    newest: PackedLink,
+}
+
+impl EncodedBalances {
+    /// Accepts and passes over just what [`take_balances`] would. `bytes` must be under 4 GiB.
+    #[inline(always)]
+    pub fn take(bytes: &mut &[u8], previous: &mut PackedLink) -> Option<Self> {
+        let from_end = bytes.len();
+        let has_link = match bytes
+            .first_chunk()
+            .and_then(|&it| size_of_usual_amounts(it))
+        {
+            Some(size) => bytes.split_off(..size).map(|_| true)?,
+            None => take_amounts(bytes)?.count != 0,
+        };
+        let size = (from_end - bytes.len()) as u8;
+        if has_link {
+            take_link(bytes, previous)?;
+        }
+        Some(Self {
+            from_end: from_end as u32,
+            size,
+            has_link,
+            newest: *previous,
+        })
+    }
+
+    /// Does what [`write_balances`] would. `source` ends where the bytes that this was taken from did.
+    #[inline(always)]
+    pub fn write(
+        &self,
+        source: &[u8],
+        out: &mut [u8; BALANCES_ROOM],
+        previous: &mut PackedLink,
+    ) -> usize {
+        let amounts = &source[source.len() - self.from_end as usize..];
+        let size = usize::from(self.size);
+        // A copy of fixed length is quicker.
+        match amounts.first_chunk::<{ 3 * varint::MAX_SIZE }>() {
+            Some(longest) => out[..longest.len()].copy_from_slice(longest),
+            None => out[..size].copy_from_slice(&amounts[..size]),
+        }
+        size + write_link(
+            &mut out[size..],
+            self.has_link.then_some(self.newest),
+            previous,
+        )
+    }
+}
+
+/// How many of `bytes` [`take_amounts`] would take, if they are plainly sound and the count is not 0.
+#[inline(always)]
+fn size_of_usual_amounts(bytes: [u8; 16]) -> Option<usize> {
+    let [goes_on, zeros] = lanes::top_bits_and_zeros(bytes);
+    let mut ends = !goes_on;
+    for flag in [HAS_BALANCE, HAS_HELD] {
+        ends &= ends - u32::from(u64::from(bytes[0]) & flag != 0);
+    }
+    let size = ends.trailing_zeros() as usize + 1;
+    let own = ends ^ (ends - 1);
+    // A number with no byte of 0 is in its shortest form, and is not 0. One of up to eight bytes fits in a word.
+    let too_long = [1, 2, 4]
+        .iter()
+        .fold(goes_on, |run, shift| run & run >> shift);
+    let is_sound = (size <= bytes.len()) & ((zeros | too_long) & own == 0);
+    (is_sound & (bytes[0] >> 2 != 0)).then_some(size)
 }
 
 /// A checksum of the in-memory account attributes that a snapshot leaves out because they are in
@@ -275,6 +369,7 @@ pub(super) fn put_limits(out: &mut Vec<u8>, limits: &Limits) {
 mod tests {
     use mendlog_base::{Position, Timestamp};
 
+    use super::*;
     use crate::{Account, AccountId, BankId, Caller, Currency, Ledger, Operation};
 
     #[test]
@@ -313,5 +408,44 @@ mod tests {
                 .into_iter()
                 .all(|spoil| snapshot(spoil) != snapshot(|_| {}))
         );
+    }
+
+    #[test]
+    fn encoded_balances_are_accepted_and_written_again_as_decoded_ones_are() {
+        let rng = &mut fastrand::Rng::with_seed(1);
+        let mut counts = [0; 2];
+        for _ in 0..200_000 {
+            let mut number = || rng.u64(..).unbounded_shr(rng.u32(..80));
+            let balances = Balances {
+                balance: number().cast_signed(),
+                held: number(),
+                count: number() >> 2,
+                newest: PackedLink(number() >> 1),
+            };
+            let mut bytes = Vec::new();
+            put_balances(&mut bytes, &balances, &mut PackedLink(9));
+            bytes.extend((0..rng.usize(..40)).map(|_| rng.u8(..)));
+            for _ in 0..rng.u8(..3) {
+                let place = rng.usize(..bytes.len());
+                bytes[place] = [0, 1, 0x80, 0xff, rng.u8(..)][rng.usize(..5)];
+            }
+
+            let mut expected = (&bytes[..], PackedLink(9));
+            let mut found = expected;
+            let decoded = take_balances(&mut expected.0, &mut expected.1);
+            let encoded = EncodedBalances::take(&mut found.0, &mut found.1);
+            assert_eq!(encoded.is_some(), decoded.is_some(), "{bytes:?}");
+            counts[usize::from(decoded.is_some())] += 1;
+            if let Some((encoded, decoded)) = encoded.zip(decoded) {
+                assert_eq!(found, expected);
+                let mut expected = (Vec::new(), PackedLink(5));
+                put_balances(&mut expected.0, &decoded, &mut expected.1);
+                let mut room = [0; BALANCES_ROOM];
+                let mut previous = PackedLink(5);
+                let length = encoded.write(&bytes, &mut room, &mut previous);
+                assert_eq!((room[..length].to_vec(), previous), expected);
+            }
+        }
+        assert!(counts.iter().all(|&it| it > 10_000), "{counts:?}");
     }
 }

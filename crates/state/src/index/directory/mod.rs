@@ -13,7 +13,7 @@ mod shard;
 
 use std::sync::{Arc, Weak};
 
-use mendlog_base::memory::Line;
+use mendlog_base::memory::{CACHE_LINE, load_all};
 use mendlog_base::x86_v3;
 use mendlog_store::{Geometry, TableName};
 use parking_lot::Mutex;
@@ -171,27 +171,26 @@ impl Shards {
     ) {
         let print_of = |key: &Key| grid.fingerprint(key.high & mask);
         let shard_of = |key: &Key| self.shards[print_of(key).shard].as_deref();
-        let mut lines = [Line::of(keys.as_ptr()); 2 * PROBES_IN_FLIGHT];
+        let mut lines = LinesToLoad {
+            cells: [&0; _],
+            len: 0,
+        };
         let mut buckets = [BucketLines::NONE; PROBES_IN_FLIGHT];
         for (chunk, keys) in keys.chunks(PROBES_IN_FLIGHT).enumerate() {
-            for (key, line) in keys.iter().zip(&mut lines) {
+            for key in keys {
                 if let Some(shard) = shard_of(key) {
-                    *line = shard.line_of_start(print_of(key).bucket);
+                    lines.add(shard.ends_of(print_of(key).bucket));
                 }
             }
-            Line::fetch_all(&lines[..keys.len()]);
-            let mut count = 0;
+            lines.load();
             for (key, bucket) in keys.iter().zip(&mut buckets) {
                 *bucket = match shard_of(key) {
                     Some(shard) => shard.lines_of(print_of(key).bucket),
                     None => BucketLines::NONE,
                 };
-                let [first, last] = bucket.outer_lines();
-                lines[count] = first;
-                lines[count + 1] = last;
-                count += 1 + usize::from(first != last);
+                lines.add(bucket.outer_lines());
             }
-            Line::fetch_all(&lines[..count]);
+            lines.load();
             for (nth, (key, bucket)) in keys.iter().zip(&buckets).enumerate() {
                 if bucket.may_have(print_of(key).remainder)
                     && let Some(shard) = shard_of(key)
@@ -201,5 +200,26 @@ impl Shards {
                 }
             }
         }
+    }
+}
+
+/// A cell of each cache line that one stage of some probes will read.
+struct LinesToLoad<'a> {
+    cells: [&'a u16; 2 * PROBES_IN_FLIGHT],
+    len: usize,
+}
+
+impl<'a> LinesToLoad<'a> {
+    /// Adds the lines of two cells, which are often the same line.
+    #[inline(always)]
+    fn add(&mut self, cells: [&'a u16; 2]) {
+        self.cells[self.len..self.len + 2].copy_from_slice(&cells);
+        let [first, second] = cells.map(|it| std::ptr::from_ref(it).addr() / CACHE_LINE);
+        self.len += 1 + usize::from(first != second);
+    }
+
+    #[inline(always)]
+    fn load(&mut self) {
+        load_all(&self.cells[..std::mem::take(&mut self.len)], |&cell| cell);
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Weak;
 
-use mendlog_base::memory::{HUGE_PAGE, HugeArray, Line};
+use mendlog_base::memory::{HUGE_PAGE, HugeArray, prefetch};
 
 use super::grid::Fingerprint;
 use super::part::{Buckets, Part};
@@ -49,18 +49,17 @@ impl Member {
 #[derive(Clone, Copy)]
 pub(super) struct BucketLines<'a>(&'a [[u16; LINE]]);
 
-impl BucketLines<'_> {
+impl<'a> BucketLines<'a> {
     /// Stands for a bucket of a shard that has no members.
     pub const NONE: Self = Self(&[[0; LINE]]);
 
-    /// The first and the last line. It prefetches those between them.
+    /// A cell of the first line, and one of the last. It prefetches the lines between them.
     #[inline(always)]
-    pub fn outer_lines(self) -> [Line; 2] {
-        let line = |nth: usize| Line::of(self.0.as_ptr().wrapping_add(nth));
+    pub fn outer_lines(self) -> [&'a u16; 2] {
         for nth in 2..self.0.len() {
-            line(nth - 1).fetch();
+            prefetch(&self.0[nth - 1]);
         }
-        [line(0), line(self.0.len() - 1)]
+        [&self.0[0][0], &self.0[self.0.len() - 1][0]]
     }
 
     /// Whether `remainder` may be in the bucket. It compares whole lines, and so a few cells that are
@@ -120,10 +119,11 @@ impl Shard {
         }
     }
 
-    /// The memory that [`Self::lines_of`] reads.
+    /// The cells that [`Self::lines_of`] reads. One pair in [`LINE`] is split between two cache lines.
     #[inline(always)]
-    pub fn line_of_start(&self, bucket: usize) -> Line {
-        Line::of(self.cells.as_ptr().wrapping_add(bucket))
+    pub fn ends_of(&self, bucket: usize) -> [&u16; 2] {
+        let cells = &self.cells[bucket..bucket + 2];
+        [&cells[0], &cells[1]]
     }
 
     #[inline(always)]

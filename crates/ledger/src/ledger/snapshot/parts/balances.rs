@@ -1,10 +1,10 @@
 //! A patch of balances: a count, and then each account's place in its part and its balances.
 
 use mendlog_base::hash_table::Slot;
-use mendlog_base::memory::prefetch;
+use mendlog_base::memory::prefetch_unaligned;
 use mendlog_base::{varint, x86_v3};
 
-use super::super::records::{BALANCES_ROOM, take_balances, write_balances};
+use super::super::records::{BALANCES_ROOM, EncodedBalances, take_balances};
 use crate::accounts::Balances;
 use crate::codec::take_u32;
 use crate::{BadSnapshot, PackedLink};
@@ -16,12 +16,14 @@ const ACCOUNT_ROOM: usize = varint::MAX_SIZE + BALANCES_ROOM;
 /// How many bytes of room a patch is given at a time.
 const GROWTH: usize = 512;
 
-/// Appends a patch of `count` accounts, which must come in order of place.
+/// Appends a patch of `count` accounts, which must come in order of place. `write` is, or acts as,
+/// [`write_balances`](super::super::records::write_balances).
 #[inline(always)]
-pub(super) fn put_patch(
+pub(super) fn put_patch<'a, T: 'a>(
     out: &mut Vec<u8>,
     count: usize,
-    accounts: impl Iterator<Item = (Slot, Balances)>,
+    accounts: impl Iterator<Item = (Slot, &'a T)>,
+    write: impl Fn(&mut [u8; BALANCES_ROOM], &T, &mut PackedLink) -> usize,
 ) {
     varint::put(out, count as u64);
     let mut length = out.len();
@@ -33,37 +35,48 @@ pub(super) fn put_patch(
         }
         let room = &mut out[length..][..ACCOUNT_ROOM];
         let gap = (place - next).into();
-        let size = varint::write(room.first_chunk_mut().expect("there is room"), gap);
+        let size = varint::write_small(room.first_chunk_mut().expect("there is room"), gap);
         let room = room[size..].first_chunk_mut().expect("there is room");
-        length += size + write_balances(room, &balances, &mut newest);
+        length += size + write(room, balances, &mut newest);
         next = place + 1;
     }
     out.truncate(length);
 }
 
 /// Shows each account in some patches to `visit`. The part has `size` accounts.
-#[inline(always)]
+#[inline]
 pub(super) fn read_patches(
-    mut patches: &[u8],
+    patches: &[u8],
     size: Slot,
     mut visit: impl FnMut(Slot, Balances),
 ) -> Result<(), BadSnapshot> {
-    while !patches.is_empty() {
-        read_patch(&mut patches, size, &mut visit).ok_or(BadSnapshot::UNREADABLE)?;
-    }
-    Ok(())
+    let read = read_places(
+        patches,
+        size,
+        #[inline(always)]
+        |place, bytes, newest| take_balances(bytes, newest).map(|it| visit(place, it)),
+    );
+    read.ok_or(BadSnapshot::UNREADABLE)
 }
 
+/// Calls `take` with each account's place, to take its balances.
 #[inline(always)]
-fn read_patch(bytes: &mut &[u8], size: Slot, visit: &mut impl FnMut(Slot, Balances)) -> Option<()> {
-    let mut next: Slot = 0;
-    let mut newest = PackedLink::default();
-    for _ in 0..take_u32(bytes)? {
-        let place = next
-            .checked_add(varint::take_branchless(bytes)?.try_into().ok()?)
-            .filter(|&it| it < size)?;
-        visit(place, take_balances(bytes, &mut newest)?);
-        next = place + 1;
+fn read_places(
+    mut patches: &[u8],
+    size: Slot,
+    mut take: impl FnMut(Slot, &mut &[u8], &mut PackedLink) -> Option<()>,
+) -> Option<()> {
+    let bytes = &mut patches;
+    while !bytes.is_empty() {
+        let mut next: Slot = 0;
+        let mut newest = PackedLink::default();
+        for _ in 0..take_u32(bytes)? {
+            let place = next
+                .checked_add(varint::take_small(bytes)?.try_into().ok()?)
+                .filter(|&it| it < size)?;
+            take(place, bytes, &mut newest)?;
+            next = place + 1;
+        }
     }
     Some(())
 }
@@ -72,7 +85,7 @@ fn read_patch(bytes: &mut &[u8], size: Slot, visit: &mut impl FnMut(Slot, Balanc
 #[derive(Default)]
 pub struct BalanceMerger {
     /// Every balance, as it came. An array by place would be too large for the processor's cache.
-    given: Vec<Balances>,
+    given: Vec<EncodedBalances>,
     latest: LatestBalances,
 }
 
@@ -82,16 +95,26 @@ impl BalanceMerger {
         let Self { given, latest } = self;
         given.clear();
         latest.clear();
-        x86_v3!(read_patches(
+        assert!(
+            u32::try_from(patches.len()).is_ok(),
+            "a part is far below 4 GiB"
+        );
+        let read = x86_v3!(read_places(
             patches,
             size,
             #[inline(always)]
-            |place, balances| {
+            |place, bytes, newest| {
                 latest.set(place, given.len() as u32);
-                given.push(balances);
+                EncodedBalances::take(bytes, newest).map(|it| given.push(it))
             },
-        ))?;
-        Ok(latest.patch(patches.len(), |index| &given[index as usize]))
+        ));
+        read.ok_or(BadSnapshot::UNREADABLE)?;
+        Ok(latest.patch(
+            patches.len(),
+            |index| &given[index as usize],
+            #[inline(always)]
+            |out, balances, newest| balances.write(patches, out, newest),
+        ))
     }
 }
 
@@ -129,19 +152,25 @@ impl LatestBalances {
         self.named.resize(places.div_ceil(64), 0);
     }
 
-    /// Encodes the part's last balances as one patch, in room for about `bytes`.
-    pub fn patch<'a>(&mut self, bytes: usize, at: impl Fn(u32) -> &'a Balances) -> Vec<u8> {
+    /// Encodes the part's last balances as one patch, in room for about `bytes`. `at` gives those at an
+    /// index, and `write` is as for [`put_patch`].
+    pub fn patch<'a, T: 'a>(
+        &mut self,
+        bytes: usize,
+        at: impl Fn(u32) -> &'a T,
+        write: impl Fn(&mut [u8; BALANCES_ROOM], &T, &mut PackedLink) -> usize,
+    ) -> Vec<u8> {
         let mut patch = Vec::with_capacity(bytes + GROWTH);
         x86_v3!({
             let sorted = self.sort();
             let mut later = sorted.iter().skip(PREFETCH_AHEAD);
             let accounts = sorted.iter().map(|&(place, index)| {
                 if let Some(&(_, later)) = later.next() {
-                    prefetch(at(later));
+                    prefetch_unaligned(at(later));
                 }
-                (place, *at(index))
+                (place, at(index))
             });
-            put_patch(&mut patch, sorted.len(), accounts);
+            put_patch(&mut patch, sorted.len(), accounts, write);
         });
         patch
     }

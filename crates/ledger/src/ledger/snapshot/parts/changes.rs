@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use mendlog_base::hash_table::{Slab, Slot};
-use mendlog_base::memory::prefetch_beyond;
+use mendlog_base::memory::{prefetch_beyond, prefetch_later};
 use mendlog_base::{Position, radix};
 
+use super::super::records::write_balances;
 use super::super::stored_hold::StoredHold;
 use super::balances::LatestBalances;
 use super::holds::{HoldPart, cancel, distribute};
@@ -264,6 +265,7 @@ impl Changes {
         for chunk in self.balances.chunks_mut() {
             // The slot gives way to its part and its place there, so that it is divided only once.
             for (word, _) in chunk.iter_mut() {
+                prefetch_later(word);
                 let slot = *word as Slot;
                 *word = u64::from(slot / size) << 32 | u64::from(slot % size);
             }
@@ -277,17 +279,29 @@ impl Changes {
             latest.clear();
             let mut count = 0;
             for (nth, (chunk, unread)) in chunks.iter().zip(&mut unread).enumerate() {
-                while let [item, rest @ ..] = unread
-                    && part_of(item) == part
-                {
-                    let index = nth * CHUNK + chunk.len() - unread.len();
-                    latest.set(item.0 as Slot, index as u32);
-                    count += 1;
-                    *unread = rest;
+                let first = nth * CHUNK + chunk.len() - unread.len();
+                let own = unread.iter().take_while(|it| part_of(it) == part);
+                let mut taken = 0;
+                for (word, _) in own {
+                    prefetch_later(word);
+                    latest.set(*word as Slot, (first + taken) as u32);
+                    taken += 1;
                 }
+                *unread = &unread[taken..];
+                count += taken;
             }
             let at = |index: u32| &chunks[index as usize / CHUNK][index as usize % CHUNK].1;
-            patches.insert(part, latest.patch(count * USUAL_BALANCE_SIZE, at));
+            let patch = latest.patch(
+                count * USUAL_BALANCE_SIZE,
+                at,
+                #[expect(
+                    clippy::redundant_closure,
+                    reason = "only a closure is sure to be inlined"
+                )]
+                #[inline(always)]
+                |out, balances, newest| write_balances(out, balances, newest),
+            );
+            patches.insert(part, patch);
         }
         patches
     }

@@ -2,7 +2,7 @@
 
 use mendlog_base::hash_table::Slot;
 
-use super::super::records::{Counts, take_balances, take_hold};
+use super::super::records::{Counts, take_balances, take_hold, write_balances};
 use super::Delta;
 use super::balances::put_patch;
 use crate::accounts::Balances;
@@ -79,7 +79,9 @@ impl Reader {
         let ends_part = (slot + 1).is_multiple_of(self.size) || slot + 1 == counts.accounts;
         if ends_part && !self.used.is_empty() {
             let patch = self.delta.balances.entry(slot / self.size).or_default();
-            put_patch(patch, self.used.len(), self.used.drain(..));
+            let accounts = self.used.iter().map(|(place, balances)| (*place, balances));
+            put_patch(patch, self.used.len(), accounts, write_balances);
+            self.used.clear();
         }
         Some(())
     }
