@@ -23,7 +23,6 @@ use std::time::Duration;
 use mendlog_base::TokenBucket;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
-use rustix::time::{ClockId, clock_gettime};
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Mutex as FifoMutex, Notify, OwnedSemaphorePermit, Semaphore};
@@ -35,6 +34,7 @@ use crate::config::{
 };
 use crate::log_rate_limiter::{LogPermit, LogRateLimiter};
 use crate::metrics::CallerMetrics;
+use crate::threads::processor_time;
 
 /// While a queue is crowded, handshakes get a turn to run for each this many connections accepted.
 const ACCEPTS_PER_TURN: usize = 8;
@@ -352,9 +352,9 @@ impl HandshakePermit {
                     // flood.
                     tokio::task::yield_now().await;
                 }
-                let before = thread_time();
+                let before = processor_time();
                 let poll = futures::poll!(&mut handshake);
-                time_budget.take((thread_time() - before).as_micros() as u64);
+                time_budget.take((processor_time() - before).as_micros() as u64);
                 if let Poll::Ready(outcome) = poll {
                     return Some(outcome);
                 }
@@ -394,13 +394,6 @@ impl Drop for HandshakePermit {
     fn drop(&mut self) {
         self.shared.pending.lock().remove(self.key, self.id);
     }
-}
-
-/// The processor time that this thread has used.
-fn thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime)
-        .try_into()
-        .unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -544,8 +537,8 @@ mod tests {
             .empty_for(began, HANDSHAKE_TIME, COST);
 
         let handshake = || async {
-            let until = thread_time() + COST;
-            while thread_time() < until {}
+            let until = processor_time() + COST;
+            while processor_time() < until {}
             began.elapsed()
         };
         let ended = join_all(
