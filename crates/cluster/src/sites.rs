@@ -12,6 +12,7 @@ pub struct Sites {
     /// When each peer last had a round trip that is too short for another site.
     near_at: [Option<Instant>; ReplicaId::LIMIT as usize],
     shortest_round_trips: [Option<Duration>; ReplicaId::LIMIT as usize],
+    queues: [Duration; ReplicaId::LIMIT as usize],
     reported: [Option<ReplicaSet>; ReplicaId::LIMIT as usize],
 }
 
@@ -20,6 +21,8 @@ impl Sites {
     pub fn on_round_trip(&mut self, cx: &Context, peer: ReplicaId, round_trip: Duration) {
         let shortest = self.shortest_round_trips[peer.index()].get_or_insert(round_trip);
         *shortest = round_trip.min(*shortest);
+        let queue = (round_trip - *shortest).min(cx.tuning.gossip_period());
+        self.queues[peer.index()] = queue.max(self.queues[peer.index()] * 2 / 3);
         if round_trip < cx.tuning.protocol_timing().far {
             self.near_at[peer.index()] = Some(cx.now);
         }
@@ -28,6 +31,11 @@ impl Sites {
     /// The shortest round trip to a peer so far, which includes no queue. It is zero until one is timed.
     pub fn shortest_round_trip(&self, peer: ReplicaId) -> Duration {
         self.shortest_round_trips[peer.index()].unwrap_or_default()
+    }
+
+    /// By how much the last few round trips to a peer have exceeded the shortest.
+    pub fn queue(&self, peer: ReplicaId) -> Duration {
+        self.queues[peer.index()]
     }
 
     /// Notes what a peer's [`Self::neighbours`] are.

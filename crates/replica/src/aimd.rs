@@ -56,6 +56,15 @@ impl Aimd {
         }
     }
 
+    /// Creates a controller with a given first limit, whose baseline is known.
+    pub fn starting_at(config: AimdConfig, limit: f64, baseline: Duration) -> Self {
+        Self {
+            limit,
+            baseline: Some(baseline),
+            ..Self::new(config)
+        }
+    }
+
     /// Adjusts the limit, given a latency report and `used`: how much of the limit the background
     /// work consumed since the last report. Returns the new limit.
     pub fn adjust(&mut self, latency: Duration, used: f64) -> f64 {

@@ -5,13 +5,15 @@
 //! scrubbing, which has no ceiling but the hardware's, and one that of pulling and replaying the log on
 //! a replica that the cluster can do without. Another sets a *share* between 0 and 1, which
 //! scales the number of scans that run at once, and the last the look-ups of entries.
-//! None of these is ever stopped altogether.
+//! A catch-up is also held to the room on its peers' links. None of these is ever stopped altogether.
 //!
 //! Flushes, compactions and checkpoints gain nothing by finishing early, so they are paced by the growth
 //! of the log (`apply/pace.rs`).
 //!
 //! The disk is *strained* while the log's own writes are slow. Compactions then take longer, within a
 //! bound, scrubs and uploads of tables slow down, and scans read no more than they need.
+
+mod link_room;
 
 use std::time::Duration;
 
@@ -27,6 +29,7 @@ use mendlog_replication::log::{DiskLoad, Log};
 use mendlog_state::MaintenanceKind;
 use mendlog_store::BLOCK_SIZE;
 
+use self::link_room::LinkRoom;
 use crate::Event;
 use crate::aimd::{Aimd, AimdConfig};
 
@@ -76,7 +79,7 @@ const CATCH_UP: AimdConfig = AimdConfig {
     ..SWEEPS
 };
 
-/// Beyond [`MIN_TRANSFER_RATE`], that limit grows only by this fraction and this step in each period.
+/// Beyond a modest speed, that limit grows only by this fraction and this step in each period.
 const CATCH_UP_GROWTH: f64 = 0.01;
 const CATCH_UP_STEP: f64 = 0.3e6;
 
@@ -138,6 +141,8 @@ impl SweepMode {
 pub(crate) struct Period {
     /// The latency of its slowest commit, or zero if nothing was committed.
     pub latency: Duration,
+    /// The longest queue on the link of a backup that is serving.
+    pub link_queue: Duration,
     /// The end of what this replica has applied.
     pub applied: Head,
     /// The furthest commit point of a replica that is serving. This replica's own would leap when it
@@ -159,6 +164,7 @@ pub(crate) struct Budget {
     /// The same for applying the log.
     pub replay: RateLimit,
     catch_up_aimd: Aimd,
+    link_room: LinkRoom,
     /// How many parts of a checkpoint may load at once.
     pub loading_jobs: usize,
     /// When the strain ends, unless the log's writes are slow again by then.
@@ -187,6 +193,9 @@ pub(crate) struct Budget {
     served: Speed,
 }
 
+/// A [`Speed`] is averaged over about this many samples.
+const SMOOTHING: f64 = 4.0;
+
 /// Moving averages of how much a log grows in a second.
 #[derive(Default)]
 struct Speed {
@@ -205,8 +214,21 @@ impl Speed {
             let seconds = (cx.now - then).max(cx.tuning.gossip_period()).as_secs_f64();
             let entries = (head.position - before.position) as f64 / seconds;
             let blocks = head.blocks.saturating_sub(before.blocks) as f64 / seconds;
-            self.entries += (entries - self.entries) / 4.0;
-            self.blocks += (blocks - self.blocks) / 4.0;
+            self.entries += (entries - self.entries) / SMOOTHING;
+            self.blocks += (blocks - self.blocks) / SMOOTHING;
+        }
+        self.entries
+    }
+
+    /// Like [`Self::observe`], for a log that is known only from gossip, which has nothing new after a
+    /// period that an alarm has cut short. A catch-up depends on it, so the first sample counts in full.
+    fn observe_gossiped(&mut self, cx: &Context, head: Head) -> f64 {
+        let is_early = |(then, _)| cx.now - then < cx.tuning.gossip_period() / 2;
+        if !self.last.is_some_and(is_early) {
+            let weight = if self.blocks == 0.0 { SMOOTHING } else { 1.0 };
+            self.observe(cx, head);
+            self.entries *= weight;
+            self.blocks *= weight;
         }
         self.entries
     }
@@ -220,6 +242,7 @@ impl Budget {
             pulls: RateLimit::default(),
             replay: RateLimit::default(),
             catch_up_aimd: Aimd::new(CATCH_UP),
+            link_room: LinkRoom::default(),
             loading_jobs: MAX_LOADING_JOBS,
             strained_until: None,
             archive_rate: None,
@@ -237,7 +260,7 @@ impl Budget {
             committed: Speed::default(),
             served: Speed::default(),
         };
-        budget.limit_catch_up(cx, None, false);
+        budget.limit_catch_up(cx, None, 0.0);
         budget
     }
 
@@ -327,7 +350,7 @@ impl Budget {
         let write_time = log.usual_write_time();
         let entries = self.applied.observe(cx, period.applied);
         let committed = self.committed.observe(cx, log.heard_commit());
-        let served = self.served.observe(cx, period.served);
+        let served = self.served.observe_gossiped(cx, period.served);
         let used =
             std::mem::take(&mut self.scans_used).saturating_sub(1) as f64 / MAX_SCAN_JOBS as f64;
         let swept = self.sweeps.take_spent() as f64 / cx.tuning.gossip_period().as_secs_f64();
@@ -349,11 +372,12 @@ impl Budget {
         let sweeps = limited.then(|| mode.rate(&mut self.sweep_aimd, latency, swept, served));
         let yields = self.is_strained() && mode == SweepMode::NoneToSpare;
         let sweeps = sweeps.map(|rate| if yields { STRAINED_SWEEP_RATE } else { rate });
+        let transferred = (mode == SweepMode::Transfer).then_some(swept);
+        let room = self.pace_catch_up(cx, limited.then_some(latency), period, transferred);
         match mode {
-            SweepMode::Transfer => self.sweeps.set_to_keep(sweeps),
+            SweepMode::Transfer => self.sweeps.set_to_keep(sweeps.map(|it| it.min(room))),
             _ => self.sweeps.set(sweeps, yields),
         }
-        self.pace_catch_up(cx, limited.then_some(latency), period);
         let (least, most) = INDEXING_RATES;
         let indexing = (INDEXING_BYTES_PER_ENTRY * committed).clamp(least, most);
         self.indexing_rate = self.share.map(|share| share * indexing);
@@ -362,15 +386,28 @@ impl Budget {
     }
 
     /// Sets the speed of catching up: enough to outrun the log, and whatever more does not slow commits.
-    fn pace_catch_up(&mut self, cx: &Context, latency: Option<Duration>, period: &Period) {
+    /// Returns the room on the links, given the last period's rate of state transfer, if one is running.
+    fn pace_catch_up(
+        &mut self,
+        cx: &Context,
+        latency: Option<Duration>,
+        period: &Period,
+        transferred: Option<f64>,
+    ) -> f64 {
         let needed = CATCH_UP_SPEED * self.served.blocks * BLOCK_SIZE as f64;
         let spent = self.pulls.take_spent().max(self.replay.take_spent());
         let used = spent as f64 / cx.tuning.gossip_period().as_secs_f64() - needed;
+        if transferred.is_none() && !period.is_spare_and_behind {
+            self.link_room = LinkRoom::default();
+        }
+        let fetched = used.max(transferred.unwrap_or(0.0));
+        let room = self.link_room.observe(period.link_queue, fetched);
         let extra = latency.map(|latency| {
             // The usual latency has been learned while this replica was already at work, so it may be
-            // too high. Beyond a modest speed, only a long catch-up is worth that risk.
+            // too high. Beyond a modest speed, only a long catch-up is worth that risk. The busier the
+            // cluster, the less it has to spare, and the lower that speed.
             let gradual = self.catch_up_aimd.limit() * (1.0 + CATCH_UP_GROWTH) + CATCH_UP_STEP;
-            let most = gradual.max(MIN_TRANSFER_RATE - needed);
+            let most = gradual.max(MIN_TRANSFER_RATE - 4.0 * needed).min(room);
             self.catch_up_aimd.adjust(latency, used);
             self.catch_up_aimd.cap(most.min(2.0 * used))
         });
@@ -379,21 +416,22 @@ impl Budget {
         if period.hears_primary && latency.is_none() {
             self.unheard_until = cx.now;
         }
-        let is_rebuilding = period.mode == SweepMode::Transfer;
-        self.limit_catch_up(cx, extra.map(|it| needed + it), is_rebuilding);
+        // A replica that is being rebuilt cannot vote without the log after its checkpoint.
+        let least = transferred.map_or(0.0, |_| MIN_TRANSFER_RATE.min(room));
+        self.limit_catch_up(cx, extra.map(|it| needed + it), least);
+        room
     }
 
     /// Sets the limits for catching up at `rate`, which is `None` unless this replica is known to be spare.
-    fn limit_catch_up(&mut self, cx: &Context, rate: Option<f64>, is_rebuilding: bool) {
+    /// Pulls then get at least the rate `least`.
+    fn limit_catch_up(&mut self, cx: &Context, rate: Option<f64>, least: f64) {
         let was_limited = self.replay.is_limited();
         self.replay.set_to_keep(rate);
         let may_be_spare = cx.now < self.unheard_until
             && cx.tuning.throttles_background_work
             && cx.members.voters().len() > 1;
         let pulls = match rate {
-            // A replica that is being rebuilt cannot vote without the log after its checkpoint.
-            Some(rate) if is_rebuilding => Some(MIN_TRANSFER_RATE.max(rate)),
-            Some(rate) => Some(rate),
+            Some(rate) => Some(rate.max(least)),
             None => may_be_spare.then_some(MIN_TRANSFER_RATE),
         };
         self.pulls.set_to_keep(pulls);

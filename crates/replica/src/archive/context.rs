@@ -6,6 +6,7 @@ use mendlog_archive::Reader;
 use mendlog_base::{Head, ReplicaId, Timestamp};
 use mendlog_cluster::gossip::Peers;
 use mendlog_ledger::StoreSet;
+use mendlog_replica_api::context::Context;
 use mendlog_replication::log::Log;
 use mendlog_state::{ArchiveMarks, Epoch};
 use mendlog_store::Store;
@@ -54,6 +55,13 @@ pub(crate) struct ReplicaContext<'a> {
 impl<'a> ReplicaContext<'a> {
     pub(super) fn epochs(&self) -> &'a [Epoch] {
         self.checkpoints.epochs()
+    }
+
+    /// Whether the log is near enough to the commit point for this replica to take a turn at uploading it.
+    /// One that `has_turn` keeps it through a longer lag, since each change of turn duplicates uploads.
+    pub(super) fn has_newest_blocks(&self, cx: &Context, has_turn: bool) -> bool {
+        let lag = (self.log.heard_commit().blocks).saturating_sub(self.log.commit().blocks);
+        lag <= cx.tuning.window_blocks / if has_turn { 1 } else { 16 }
     }
 
     pub(super) fn marks(&self) -> ArchiveMarks {

@@ -430,6 +430,7 @@ impl Target {
             && self.writes.count == 0
             && self.audit.has_run()
             && !self.log.is_overdue(cx)
+            && replica.has_newest_blocks(cx, self.is_fit)
             && !self.is_idle_probe_overdue(cx);
         let bucket_peers = BucketPeers::of(cx, replica, ids, self.nth, self.is_fit);
         self.rechecks.rank = (ids[0] != ids[1])

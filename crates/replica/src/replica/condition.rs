@@ -220,6 +220,9 @@ impl Replica {
         let serving = peers.filter(|(_, it)| is_serving(it.role));
         let is_spare = (self.cx.members).is_majority(serving.clone().map(|it| it.0).collect());
         let hears_primary = serving.clone().any(|(_, it)| it.role == Role::Primary);
+        let backups = serving.clone().filter(|(_, it)| it.role == Role::Backup);
+        let sites = &self.support.cluster.peers().sites;
+        let link_queue = backups.map(|(peer, _)| sites.queue(peer)).max();
         let commits = serving.map(|(_, it)| it.commit);
         let served = commits.chain(is_serving(gossip.role).then_some(gossip.commit));
         // Without the primary's, the furthest may be that of a neighbour which was cut off too.
@@ -235,12 +238,13 @@ impl Replica {
             gossip.role == Role::Recovering || self.support.cluster.left_behind(&self.cx).is_some();
         let period = Period {
             latency,
+            link_queue: link_queue.unwrap_or_default(),
             applied: self.support.apply.applied().unwrap_or(Head::GENESIS),
             served: served.max_by_key(|it| it.blocks).unwrap_or(Head::GENESIS),
             hears_primary,
             mode,
             is_spare_and_behind: is_spare && is_behind
-                || self.replication.log().is_left_out(&self.cx),
+                || self.replication.is_left_out(&self.cx, &self.support),
         };
         let log = self.replication.log();
         self.support

@@ -595,13 +595,12 @@ impl Log {
         })
     }
 
-    /// Whether the view has just committed a batch that is more than a window beyond this log, and so
+    /// Whether the view has just committed a batch that is over `margin` blocks beyond this log, and so
     /// does not need this replica.
-    pub fn is_left_out(&self, cx: &Context) -> bool {
+    pub fn is_left_out(&self, cx: &Context, margin: u64) -> bool {
         self.install.as_ref().is_some_and(|install| {
             install.has_just_committed(cx)
-                && install.announced.blocks.saturating_sub(self.head.blocks)
-                    > cx.tuning.window_blocks
+                && install.announced.blocks.saturating_sub(self.head.blocks) > margin
         })
     }
 

@@ -25,6 +25,12 @@ use super::relay::PendingRelays;
 use super::shortage::seems_alive;
 use crate::rate_limit::RateLimit;
 
+/// About how long an answer occupies a link that is nearly full.
+const QUEUE_PER_PULL: Duration = Duration::from_millis(4);
+
+/// How many more answers a neighbour may owe than a peer at another site.
+const NEIGHBOURS_LEAD: usize = 8;
+
 /// A backup's state for receiving the log of one view.
 #[derive(Default)]
 pub struct LogPuller {
@@ -279,14 +285,18 @@ impl LogPuller {
         peers: &Peers,
         mut sources: Vec<ReplicaId>,
     ) -> Option<ReplicaId> {
-        // A neighbour answers soonest, and loads no line between sites.
+        // A peer whose disk or link is full answers late, and so is asked less. A neighbour is asked
+        // more, since it answers soonest and loads no line between sites.
         let neighbours = peers.sites.neighbours(cx);
-        if self.failures == 0 && sources.iter().any(|&peer| neighbours.contains(peer)) {
-            sources.retain(|&peer| neighbours.contains(peer));
-        }
-        // A peer whose disk or link is full answers late, and so is asked less.
-        let least = sources.iter().map(|&peer| self.ahead.load(peer)).min()?;
-        sources.retain(|&peer| self.ahead.load(peer) == least);
+        let load = |peer| {
+            let queued = peers.sites.queue(peer).div_duration_f64(QUEUE_PER_PULL);
+            let is_second_choice = self.failures == 0 && !neighbours.contains(peer);
+            self.ahead.load(peer)
+                + queued as usize
+                + NEIGHBOURS_LEAD * usize::from(is_second_choice)
+        };
+        let least = sources.iter().map(|&peer| load(peer)).min()?;
+        sources.retain(|&peer| load(peer) == least);
         self.pulls += 1;
         Some(sources[self.pulls % sources.len()])
     }

@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use mendlog_replica::{Event, Tuning};
+use mendlog_replica_api::config::UPLOAD_PERIOD;
 use mendlog_replica_api::message::Body;
 use mendlog_sim::flow::{Offer, Traffic};
-use mendlog_sim::{Cluster, Messages, Setup, Trace, millis, seconds};
+use mendlog_sim::{Cluster, Messages, Setup, Trace, millis, seconds, transfer};
 use mendlog_store::BLOCK_SIZE;
 
 use crate::fixtures::*;
@@ -15,24 +16,33 @@ const BANKS: u32 = 4;
 /// Transfers a second. With their attachments, the log grows by about 20 MB a second.
 const RATE: f64 = 5_000.0;
 
-/// A loaded cluster whose third site has been cut off for `absence`, and still is.
-fn after_a_cut(absence: Duration) -> Traffic {
-    let setup = Setup {
+fn three_sites() -> Setup {
+    Setup {
         tuning: Tuning::default(),
         site_latency: millis(10),
         trace: Trace::Off,
         encoded: 0.0,
         ..Setup::of(6)
-    };
+    }
+}
+
+/// Cuts the third site off, and starts a load of `rate` transfers a second on the others.
+fn without_third_site(setup: Setup, rate: f64) -> Traffic {
     let mut traffic = Traffic::new(Cluster::led_by(A, setup), BANKS);
     traffic.cluster.run_for(millis(500)).partition([E, F]);
     traffic.attachment = vec![7; 4000];
     traffic.offer((1..=BANKS).map(|bank| Offer {
         bank,
         mix: vec![(4, 1.0)],
-        rate: Some(RATE / f64::from(BANKS)),
+        rate: Some(rate / f64::from(BANKS)),
         replicas: vec![A],
     }));
+    traffic
+}
+
+/// A loaded cluster whose third site has been cut off for `absence`, and still is.
+fn after_a_cut(absence: Duration) -> Traffic {
+    let mut traffic = without_third_site(three_sites(), RATE);
     traffic.run_for(absence);
     traffic
 }
@@ -72,7 +82,7 @@ fn a_second_fault_at_the_moment_of_the_return_stops_payments_for_under_500_ms() 
         traffic.cluster.pause([lost]);
         let began = traffic.now();
         traffic.abandon_backlogs(|_| true);
-        let token = traffic.cluster.submit(B, mendlog_sim::transfer(1, 2, 1));
+        let token = traffic.cluster.submit(B, transfer(1, 2, 1));
         assert!(traffic.cluster.response(token).is_ok());
         let pause = traffic.now() - began;
         println!("{lost} after {after} ms: {pause:?}");
@@ -136,7 +146,6 @@ fn a_return_over_nearly_full_links_raises_the_p99_by_under_half() {
     traffic.finish();
 
     let [before, meanwhile] = [before, meanwhile].map(|it| traffic.p99(&it, |_| true));
-    println!("{before:?} {meanwhile:?}");
     assert!(meanwhile < before * 3 / 2, "{before:?} {meanwhile:?}");
 }
 
@@ -147,4 +156,54 @@ fn a_backup_does_not_wait_for_a_neighbour_that_is_stuck() {
     let span = until_level(&mut traffic, &[F]);
     traffic.finish();
     assert!(span.end - span.start < seconds(5), "{span:?}");
+}
+
+#[test]
+fn a_state_transfer_takes_only_the_room_that_the_links_have() {
+    let mut setup = three_sites();
+    setup.geometry.segment_blocks = 512;
+    setup.link_bytes_per_second = Some(45_000_000);
+    let mut traffic = without_third_site(setup, RATE / 2.0);
+    traffic.run_for(seconds(10));
+    let before = traffic.run_for(seconds(2));
+    traffic.cluster.heal();
+    let began = traffic.now();
+    let has_history = |cluster: &Cluster, replica| {
+        let mut events = cluster.replica_events(replica);
+        events.any(|it| matches!(it, Event::HistoryFetched(_)))
+    };
+    while ![E, F].iter().all(|&it| has_history(&traffic.cluster, it)) {
+        traffic.run_for(millis(20));
+        assert!(traffic.now() - began < seconds(8), "it never catches up");
+    }
+    let meanwhile = began..traffic.now();
+    traffic.finish();
+
+    let [before, meanwhile] = [before, meanwhile].map(|it| traffic.p99(&it, |_| true));
+    assert!(meanwhile < before + millis(45), "{before:?} {meanwhile:?}");
+}
+
+#[test]
+fn a_backup_that_is_far_behind_leaves_its_turn_at_the_archive_to_the_next() {
+    let mut setup = Setup::of(6);
+    setup.buckets = 1;
+    setup.tuning.window_blocks = 16;
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.run_for(seconds(2));
+    for kind in ["prepare", "passed", "pulled", "commit-hash"] {
+        cluster.lose(Messages::of(kind).to([B]));
+    }
+    let pay = |cluster: &mut Cluster| {
+        let token = cluster.submit(A, transfer(1, 2, 1));
+        assert!(cluster.response(token).is_ok());
+    };
+    (0..20).for_each(|_| pay(&mut cluster));
+    pay(cluster.run_for(seconds(2)));
+
+    let (began, paid) = (cluster.world.now(), cluster.status(A).applied);
+    cluster.run_until("the payment is uploaded", |it| {
+        it.archive_status(C).uploaded >= paid
+    });
+    let took = cluster.world.now() - began;
+    assert!(took < UPLOAD_PERIOD + millis(200), "{took:?}");
 }

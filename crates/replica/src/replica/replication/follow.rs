@@ -64,11 +64,24 @@ impl Replication {
                     let commits = peers.gossip(cx).map(|it| it.1.commit.blocks);
                     due = target.blocks.min(commits.max().unwrap_or(0));
                 }
-                let pace = support.upkeep.pull_pace(cx, self.log.is_left_out(cx));
+                // The first commit point of an idle view looks like a new commit.
+                let is_busy = target.blocks > self.log.heard_commit().blocks;
+                let is_left_out = is_busy && self.is_left_out(cx, support);
+                let pace = support.upkeep.pull_pace(cx, is_left_out);
                 self.puller.poll(cx, &mut self.log, peers, view, due, pace);
             }
         }
         None
+    }
+
+    /// Whether the view commits without this backup, which lacks so much that it should take its time.
+    /// One that is fetching a checkpoint serves nobody sooner for hurrying.
+    pub fn is_left_out(&self, cx: &Context, support: &Support) -> bool {
+        let margin = match support.apply.checkpoints().gap {
+            Some(gap) if gap.lacks_checkpoint_tables => 0,
+            _ => cx.tuning.window_blocks,
+        };
+        self.log.is_left_out(cx, margin)
     }
 
     /// The shortage that this backup could end by acking before it has the whole committed log. A
