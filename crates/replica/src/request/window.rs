@@ -18,7 +18,7 @@
 //!
 //! When the disks are the bottleneck, the whole allowance would become a queue in front of them,
 //! which delays small requests and adds no throughput. So while small requests are in flight, large
-//! requests also wait whenever the primary's disk already has enough to write.
+//! requests also wait whenever the disks already have enough to write.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -52,14 +52,19 @@ const ONE_BANK: Span = Span {
 /// The primary's disk has enough to write once its unflushed transfers would take this long at the
 /// recent throughput, and number at least three quarters of the window's usual size. By
 /// default those three quarters are just over one request of the largest size, so that a second
-/// such request can be queued for the disk. A round trip's worth delays nothing, since a commit
-/// waits that long for the backups anyway.
+/// such request can be queued for the disk. The backups' disks are as busy if the uncommitted
+/// transfers would take a round trip longer.
 const DISK_BACKLOG: Span = Span {
-    round_trips: 1,
+    round_trips: 0,
     flushes: 3,
     late_round_trips: 5,
     processing: Duration::from_millis(10),
 };
+/// A span's allowance for processing is at most this, two round trips, and [`APPLY_TIMES`] times the time of
+/// applying. Where applying and the network are both quick, more would only be a queue at the disks.
+const LEAST_PROCESSING: Duration = Duration::from_millis(18);
+const APPLY_TIMES: u32 = 4;
+
 /// A bank with fewer transfers than this in the fair queue counts as having no backlog. A bank that
 /// sends a tenth of the cluster's peak throughput queues about this many transfers during one slow
 /// write.
@@ -88,6 +93,8 @@ pub(super) struct ReplicationWindow {
     large: BTreeMap<Tenant, usize>,
     /// How many of the transfers in flight are neither flushed by the primary nor committed.
     unflushed: usize,
+    /// How many of them are not committed.
+    uncommitted: usize,
     whole: CongestionWindow,
     one_bank: CongestionWindow,
     /// A moving average of how long the primary takes to write its superblock.
@@ -149,12 +156,14 @@ impl ReplicationWindow {
     pub fn limits(&self, tuning: &Tuning) -> Limits {
         let all = self.whole.size(tuning);
         let usual = all.min(tuning.usual_window_transfers);
-        let at_disk = all as f64
-            * self
-                .duration(DISK_BACKLOG)
-                .div_duration_f64(self.duration(WHOLE));
-        let disk_backlog = (usual - usual / 4).max(at_disk as usize);
-        let holds_large_back = self.small > 0 && self.unflushed >= disk_backlog;
+        let enough_for = |span: Duration| {
+            let transfers = all as f64 * span.div_duration_f64(self.duration(WHOLE));
+            (usual - usual / 4).max(transfers as usize)
+        };
+        let at_disk = self.duration(DISK_BACKLOG);
+        let are_disks_busy = self.unflushed >= enough_for(at_disk)
+            && self.uncommitted >= enough_for(at_disk + self.round_trip.get());
+        let holds_large_back = self.small > 0 && are_disks_busy;
         Limits {
             all,
             one_bank: if holds_large_back {
@@ -167,10 +176,11 @@ impl ReplicationWindow {
     }
 
     fn duration(&self, span: Span) -> Duration {
+        let useful = LEAST_PROCESSING + self.apply_time * APPLY_TIMES + self.round_trip.get() * 2;
         self.round_trip.get() * span.round_trips
             + self.lateness * span.late_round_trips
             + self.flush_time * span.flushes
-            + span.processing
+            + span.processing.min(useful)
     }
 
     /// Whether the path is between distant sites, and has been seen to carry so much that the longest gaps
@@ -206,9 +216,10 @@ impl ReplicationWindow {
         }
     }
 
-    /// Records how many sealed transfers are neither flushed by the primary nor committed.
-    pub fn set_unflushed(&mut self, transfers: usize) {
-        self.unflushed = transfers;
+    /// Records how many sealed transfers are not committed, and how many of those the primary has not flushed.
+    pub fn set_backlog(&mut self, uncommitted: usize, unflushed: usize) {
+        self.unflushed = unflushed;
+        self.uncommitted = uncommitted;
     }
 
     /// Updates the time of a superblock's write, given the `count` and `total` time of all so far.
@@ -457,8 +468,24 @@ mod tests {
     }
 
     #[test]
+    fn large_requests_wait_for_busy_disks_but_not_for_the_primarys_alone() {
+        let mut window = ReplicationWindow::default();
+        window.on_round_trip(Instant(0), Duration::from_millis(20));
+        window.start_with(90_000);
+        window.reserve(&request_of(1));
+        for (uncommitted, unflushed, waits) in [
+            (33_000, 13_000, true),
+            (25_000, 25_000, false),
+            (60_000, 5_000, false),
+        ] {
+            window.set_backlog(uncommitted, unflushed);
+            assert_eq!(window.limits(&Tuning::default()).one_bank == 0, waits);
+        }
+    }
+
+    #[test]
     fn lateness_counts_only_up_to_twice_the_time_of_applying() {
-        for (round_trip, applying, expected) in [(1, 1, [53, 12]), (20, 3, [150, 50])] {
+        for (round_trip, applying, expected) in [(1, 1, [47, 12]), (20, 3, [150, 50])] {
             let mut window = ReplicationWindow::default();
             window.on_round_trip(Instant(0), Duration::from_millis(round_trip));
             for nth in 0..200 {

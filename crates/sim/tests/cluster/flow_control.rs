@@ -63,9 +63,13 @@ fn small_banks_are_served_promptly_in_an_overload_with_large_requests() {
 }
 
 #[test]
-#[should_panic(expected = "the small bank's p99 went from")]
-fn known_bug_s401_a_small_bank_is_served_promptly_beside_a_flood_between_distant_sites() {
+fn a_small_bank_is_served_promptly_beside_a_flood_between_distant_sites() {
     Scenario::draw(39).check(Requirement::Flood);
+}
+
+#[test]
+fn small_banks_are_served_promptly_in_an_overload_with_small_requests() {
+    Scenario::draw(30).check(Requirement::Overload);
 }
 
 /// Sends `replica` a request of `transfers` transfers from `bank`, and does not wait for the

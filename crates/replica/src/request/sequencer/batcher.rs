@@ -125,7 +125,9 @@ impl Batcher {
         self.window
             .set_reachable(primary.peers.detector.reachable(cx));
         let unflushed = primary.head.position - primary.flushed.position;
-        self.window.set_unflushed(unflushed as usize);
+        let uncommitted = primary.head.position - primary.commit.position;
+        self.window
+            .set_backlog(uncommitted as usize, unflushed as usize);
         let is_committed = |it: &&mut InflightBatch| it.head.blocks <= primary.commit.blocks;
         for batch in self.inflight.iter_mut().take_while(is_committed) {
             batch.committed_at.get_or_insert(cx.now);
