@@ -431,6 +431,16 @@ fn two_banks_legs_of_one_payment_are_both_loaded_and_neither_is_paid_again() {
 }
 
 #[test]
+fn a_retry_of_a_load_that_begins_with_a_second_leg_gets_its_first_answer() {
+    let (mut cluster, first) = loading_at(Level::V7);
+    let legs = [line(1, 9, transfer(1, 5, 7)), line(1, 9, transfer(5, 2, 7))];
+    let requests = [request(first, 1, &legs[..1]), request(first, 2, &legs[1..])];
+    let answers = requests.each_ref().map(|it| cluster.write(it));
+    assert_eq!(*answers[1].outcomes, [Outcome::Accepted]);
+    assert_eq!(requests.each_ref().map(|it| cluster.write(it)), answers);
+}
+
+#[test]
 fn a_period_for_returns_that_is_set_before_the_opening_covers_loaded_payments() {
     for (level, remaining) in [(Level::V6, 0), (Level::V7, 5)] {
         let (mut cluster, first) = loading_at(level);

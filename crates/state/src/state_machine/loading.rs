@@ -66,7 +66,8 @@ impl LoadedIds {
         Ok(Self { bank_keys, owned })
     }
 
-    /// Runs one request of loaded transfers. Returns whether its first transfer was accepted.
+    /// Runs one request of loaded transfers. Returns whether its first transfer has taken the operator's
+    /// key, by which a retry then finds the request.
     #[cold]
     pub(super) fn run(
         &self,
@@ -90,6 +91,7 @@ impl LoadedIds {
                     .map(|key| (key, group.first + nth)),
             );
         }
+        let first_claim = claims.first().copied();
         let mut taken = self.taken(open, &claims);
         if ledger.loads_ids_by_bank() && !taken.is_empty() {
             let own = transfers(decoded, group).map(|it| Key::transfer(Caller::Operator, it.1.id));
@@ -107,7 +109,7 @@ impl LoadedIds {
         );
         let end = group.first + accepted as u64;
         open.claim(&claims[..claims.partition_point(|it| it.1 < end)]);
-        accepted > 0
+        accepted > 0 && claims.first().copied() == first_claim
     }
 
     /// Those of `claims` whose keys are in use, or would be if all the claims before them were made.
