@@ -870,7 +870,7 @@ The reviews of the level 3 release found G1 to G9 and H1 to H5. Those have no pa
 | [S398](S398.md) | The model doubts a final refusal at level 5 | fixed |
 | [S399](S399.md) | A restore blames a start when its only anchor has lost its record | fixed |
 | [S400](S400.md) | The simulated operator leaves down the only store that the log records | fixed |
-| [S401](S401.md) | Small banks wait too long in an overload on slow disks | open |
+| [S401](S401.md) | Small banks wait too long in an overload on slow disks | fixed |
 | [S402](S402.md) | The simulated operator keeps to a plan that missed the last start | fixed |
 | [S350](S350.md) | A backlog holds the primary to a million transfers a second, or half that | fixed |
 | [S351](S351.md) | A busy bank's Rust client cannot catch up while answers are slow | fixed |
