@@ -16,5 +16,12 @@ that was outside a view exit as removed. They now take no roster, address or con
 
 **Test.** `a_stolen_certificate_is_of_no_use_once_it_has_expired_and_renewals_need_no_restart`
 
-**What could be fixed.** The two histories are about a new client that has reached nobody else. One that has reached the cluster since the denial could know of it, and any of our clients could be given a deny list. Neither has been attempted.
-`known_bug_k45_a_client_that_has_reached_the_cluster_distrusts_a_denied_replica` shows the first.
+**What could be fixed.** The two histories are about a new client that has reached nobody else. One that has reached the cluster since the denial could know of it:
+`known_bug_k45_a_client_that_has_reached_the_cluster_distrusts_a_denied_replica`. These designs were worked through, and none was built.
+
+| Design | What stops it |
+|---|---|
+| Each status lists the denied certificates, and a client refuses those | The thief's status lists the honest replicas'. A client that meets the thief first would then refuse the real cluster until it restarts, which is worse than now |
+| Believe the side with more distinct certificates | It is sound while the thief has fewer keys than the client has met replicas. But a client reads a status only when it connects, so it must also poll. Python's gRPC shows no server certificate, and a command lives too briefly to learn anything |
+| The CA signs a list, which the replicas hand out | The thief cannot forge it, so this is the one to build. A denial would then need the CA's key, which is kept offline, while `access deny` must be quick. It needs a new command and field, and a verifier in each of three TLS stacks, and still leaves Python out |
+| A deny list in each client's settings | It protects nobody by default, and 900 banks can as easily be sent a new CA, which works today |

@@ -17,7 +17,8 @@
 //! The log's time never goes back, so a lower bound that is too late does lasting harm. Three rules
 //! guard against that. Only recent readings count, since different clocks may be wrong at different
 //! times. A replica does not vouch for a large forward step of its own clock until other clocks
-//! confirm it, since one bad time source can step many clocks at once. And only the operator can
+//! confirm it, since one bad time source can step many clocks at once. After a reboot, a lead over
+//! the other clocks counts as such a step. And only the operator can
 //! confirm a [leap] of over a day. See `docs/design/time.md`.
 
 mod arrival;
@@ -40,6 +41,10 @@ use crate::link_queue::LinkQueue;
 pub use arrival::Arrival;
 
 const REPLICAS: usize = ReplicaId::LIMIT as usize;
+
+/// How many periods of gossip it takes a new process to read its peers' clocks, and then to replace every reading
+/// that they have of its own.
+const SETTLING_PERIODS: u32 = 12;
 
 /// A value for each of some replicas' clocks. The primary makes several such lists in every poll, so
 /// they do not allocate.
@@ -78,6 +83,8 @@ pub struct Clocks {
     /// How far the wall clock has jumped forward without other clocks confirming it. A jump back
     /// undoes that, but earns no credit: it may have been a correction, and would then hide a later step.
     stepped: Duration,
+    /// Whether the machine has rebooted since its last note, and its clock has yet to be compared with the peers'.
+    may_have_stepped: bool,
     /// The best lower bound that the clocks have given. It stays true, whichever clocks go wrong or
     /// fall silent afterwards.
     proven: Option<Timestamp>,
@@ -103,6 +110,8 @@ pub struct Clocks {
 struct PeerClock {
     /// The peer's last ping and the local wall time at which it arrived, to be echoed back.
     echo: Option<(Ping, Timestamp)>,
+    /// When the peer's present process was first heard.
+    heard_since: Instant,
     /// Lower bounds: the peer's wall time in a message, and the local instant at which that message
     /// arrived.
     at_least: [Option<Now>; 8],
@@ -130,6 +139,7 @@ impl Clocks {
             own,
             steady_since: own.instant,
             stepped: before_step.map_or(Duration::ZERO, |it| own.wall - it.wall),
+            may_have_stepped: recalled.memory.is_some() && recalled.at_most.is_none(),
             proven: None,
             memory: recalled.memory.filter(|_| !recalled.is_alone),
             accepted: recalled.noted,
@@ -158,12 +168,22 @@ impl Clocks {
     /// confirm. Call it in every gossip period. `logged` is the timestamp at the end of the log.
     pub fn poll(&mut self, cx: &mut Context, reachable: ReplicaSet, logged: Timestamp) {
         let wrong = cx.quorums.witnesses() - 1;
-        let confirming = self
-            .recent_peer_clocks(cx, reachable)
-            .filter(|clock| self.own.wall - clock.earliest <= MAX_CLOCK_STEP);
         // A cluster of one or two tolerates no wrong clock, but a clock cannot confirm itself.
-        if confirming.count() >= wrong.max(1) || self.confirms_step(self.accepted) {
+        let needed = wrong.max(1);
+        if self.may_have_stepped {
+            self.doubt_lead(cx, reachable, needed);
+        }
+        // A peer that has just rebooted vouches for its clock until it has read the others'.
+        let settled = reachable.iter().filter(|peer| {
+            cx.now - self.peers[peer.index()].heard_since
+                >= cx.tuning.gossip_period() * SETTLING_PERIODS
+        });
+        let confirming = self
+            .recent_peer_clocks(cx, settled.collect())
+            .filter(|clock| self.own.wall - clock.earliest <= MAX_CLOCK_STEP);
+        if confirming.count() >= needed || self.confirms_step(self.accepted) {
             self.stepped = Duration::ZERO;
+            self.may_have_stepped = false;
         }
         if self.doubted_step().is_some() {
             // A peer at which the operator has accepted the step replies.
@@ -180,6 +200,21 @@ impl Clocks {
             } else {
                 self.remember(cx, time.earliest);
             }
+        }
+    }
+
+    /// Takes the own clock's lead for a step, if fewer than `needed` peers share it, and those that are behind it include a
+    /// right clock. Otherwise rebooting the machines in turn would make the cluster believe a bad time source.
+    fn doubt_lead(&mut self, cx: &Context, reachable: ReplicaSet, needed: usize) {
+        let peers = self.recent_peer_clocks(cx, reachable);
+        let mut leads: ByClock<_> = peers.map(|it| self.own.wall - it.earliest).collect();
+        leads.sort_unstable();
+        let (sharing, behind) = leads.split_at(leads.partition_point(|&it| it <= MAX_CLOCK_STEP));
+        if sharing.len() < needed
+            && let Some(&lead) = behind.iter().nth_back(cx.quorums.witnesses() - 1)
+        {
+            self.stepped = self.stepped.max(lead);
+            self.may_have_stepped = false;
         }
     }
 
@@ -335,6 +370,12 @@ impl Clocks {
             readings[0] = Some(Now { instant, wall });
         };
         let peer = &mut self.peers[from.index()];
+        if peer
+            .echo
+            .is_none_or(|it| it.0.boot != clock_sample.ping.boot)
+        {
+            peer.heard_since = cx.now;
+        }
         peer.echo = Some((clock_sample.ping, self.own.wall));
         keep(&mut peer.at_least, cx.now, clock_sample.wall);
         let echo = clock_sample.echoes[cx.me.index()].filter(|(ping, _)| ping.boot == cx.boot);

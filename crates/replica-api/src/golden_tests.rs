@@ -7,6 +7,7 @@
 
 mod entries;
 mod level_6;
+mod level_7;
 mod messages;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -65,6 +66,7 @@ fn every_encoding_has_its_golden_bytes() {
     samples.add_entries();
     samples.add_stored_records();
     samples.add_level_6();
+    samples.add_level_7();
 
     let mut text = std::fs::read_to_string(FILE).unwrap();
     if std::env::var_os("ADD_GOLDEN").is_some() {

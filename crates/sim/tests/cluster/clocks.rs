@@ -481,6 +481,32 @@ fn a_clock_that_was_once_set_back_does_not_hide_a_later_step_forward() {
     assert!(cluster.status(F).warnings[0].contains("jumped forward by 600 s"));
 }
 
+/// Bug K32.
+#[test]
+fn rebooting_in_turn_does_not_confirm_a_bad_time_source() {
+    for at_once in [1, 2] {
+        for steps_first in [false, true] {
+            let mut cluster = six();
+            cluster.commit(hold(1, 2, 100, 12 * 3600));
+            cluster.run_for(seconds(6));
+            if steps_first {
+                cluster.jump_clock(ALL, 23 * 3600).run_for(seconds(5));
+            }
+            for machines in [A, B, C, D, E, F].chunks(at_once) {
+                if !steps_first {
+                    cluster.jump_clock(machines.to_vec(), 23 * 3600);
+                }
+                cluster.reboot(machines.to_vec()).run_for(seconds(8));
+            }
+            cluster.commit(transfer(1, 2, 1));
+            assert_eq!(cluster.status(B).open_holds, 1, "the hold expired early");
+
+            accept_time(&mut cluster);
+            assert_eq!(cluster.run_for(seconds(8)).status(B).open_holds, 0);
+        }
+    }
+}
+
 /// To the machines, this looks just like an outage of 23 hours.
 #[test]
 #[should_panic(expected = "the hold expired early")]
