@@ -125,5 +125,15 @@ def stall(rate: int = 1_000_000, seconds: int = 12, stall_ms: int = 300) -> None
         print_result("stall", rate=report["rate"], cores=cores, peak_mib=replica.memory_mib(), p99s=p99s, **feeds)
 
 
+def groups(rate: int = 1_000_000, away: str = "10s,11s,12s,13s,14s", seconds: int = 26) -> None:
+    """One replica serves a quarter of 900 banks' feeds at the target's rate, and groups of them begin at different times."""
+    with Cluster(replicas=1, banks=900, in_memory=1) as cluster:
+        traffic = {"rate": rate, "batch": 200, "holds": 0.75, "clients": 900, "client_skew": 0.5}
+        following = {"followers": 225, "followers_away": away}
+        report = cluster.load(duration=f"{seconds}s", banks=900, bank_certs=cluster.certs, **traffic, **following).report()
+        p99s = [round(it["wait_ms"]["p99"]) for it in report["timeline"]]
+        print_result("groups", rate=report["rate"], p99s=p99s, behind_until_s=report["feeds"]["behind_until_s"])
+
+
 if __name__ == "__main__":
-    main(__doc__, followers, settle, catch_up, flood, stall)
+    main(__doc__, followers, settle, catch_up, flood, stall, groups)

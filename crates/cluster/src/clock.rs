@@ -404,6 +404,11 @@ impl Clocks {
         self.link_queue.delay(cx)
     }
 
+    /// Whether that wait has lately lasted, so that bytes are worth saving at some cost in processor time.
+    pub fn is_link_narrow(&self, cx: &Context) -> bool {
+        self.link_queue.is_narrow(cx)
+    }
+
     /// For each peer that has echoed a ping, the last measured round trip, and the offset of the
     /// peer's clock from this replica's.
     pub fn peer_statuses(&self) -> Vec<PeerClockStatus> {

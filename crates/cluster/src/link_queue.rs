@@ -13,10 +13,20 @@ use mendlog_replica_api::context::Context;
 /// would otherwise be taken for a queue for ever.
 const MEMORY: Duration = Duration::from_secs(30);
 
+/// A link is narrow once its queue has been this long for [`NARROW_AFTER`] more than it has been shorter.
+const QUEUE: Duration = Duration::from_millis(4);
+const NARROW_AFTER: Duration = Duration::from_millis(300);
+
+/// How long a link is then taken to be narrow. Sending less ends the queue, but does not widen the link.
+const NARROW_MEMORY: Duration = Duration::from_secs(60);
+
 /// The latest round trips to each peer.
 #[derive(Default)]
 pub struct LinkQueue {
     peers: [Option<RoundTrips>; ReplicaId::LIMIT as usize],
+    /// By how much the time with a queue has lately exceeded the time without one, and as of when.
+    queued: (Duration, Instant),
+    narrow_until: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -44,6 +54,22 @@ impl LinkQueue {
         trips.shortest[0] = trips.shortest[0].min(round_trip);
         trips.last = round_trip;
         trips.last_at = cx.now;
+
+        let (queued, since) = self.queued;
+        let elapsed = (cx.now - since).min(cx.tuning.gossip_period());
+        let queued = match self.delay(cx) >= QUEUE {
+            true => NARROW_AFTER.min(queued + elapsed),
+            false => queued.saturating_sub(elapsed),
+        };
+        self.queued = (queued, cx.now);
+        if queued == NARROW_AFTER {
+            self.narrow_until = cx.now + NARROW_MEMORY;
+        }
+    }
+
+    /// Whether the link has lately had a queue that lasted.
+    pub fn is_narrow(&self, cx: &Context) -> bool {
+        cx.now < self.narrow_until
     }
 
     /// The estimate. It is zero if no peer has been timed within a timeout.

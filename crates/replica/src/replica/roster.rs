@@ -49,10 +49,14 @@ impl Replica {
         self.support.members.contacts(&self.cx)
     }
 
-    /// The members with seats that seem to be at other sites.
-    pub fn distant_members(&self) -> MemberSet {
+    /// The members for which a batch is worth packing: those at other sites, and in a cluster that has
+    /// any, also the neighbours while this replica's own link is narrow.
+    pub fn members_to_pack_for(&self) -> MemberSet {
         let neighbours = self.support.cluster.peers().sites.neighbours(&self.cx);
-        let seats = self.cx.peers().minus(neighbours);
+        let mut seats = self.cx.peers().minus(neighbours);
+        if !seats.is_empty() && self.support.cluster.clocks().is_link_narrow(&self.cx) {
+            seats = self.cx.peers();
+        }
         (seats.iter().filter_map(|it| self.cx.roster.holder(it))).collect()
     }
 

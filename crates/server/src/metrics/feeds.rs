@@ -1,6 +1,7 @@
 //! Metrics and log lines for feeds (`ReadLog` calls): how many subscribers follow the log, how late
 //! their entries are, and why a feed was ended.
 
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use mendlog_ledger::Caller;
@@ -37,6 +38,8 @@ pub struct FeedMetrics {
     pub subscribers: Gauge,
     /// The bytes that the shared in-memory tail of the log uses.
     pub tail_bytes: Gauge,
+    /// The time for which the link has been seen to have a queue.
+    pub link_queued: Counter<f64, AtomicU64>,
     lag: Histogram,
     fallbacks: Counter,
     cut_offs: Counters,
@@ -71,6 +74,7 @@ impl Default for FeedMetrics {
         Self {
             subscribers: Gauge::default(),
             tail_bytes: Gauge::default(),
+            link_queued: Counter::default(),
             lag: Histogram::new(LAG_BUCKETS),
             fallbacks: Counter::default(),
             cut_offs,
@@ -136,6 +140,11 @@ impl FeedMetrics {
             "feed_lag_seconds",
             "For each page from the tail, the age of its oldest entry when it was sent",
             self.lag.clone(),
+        );
+        registry.register(
+            "feed_link_queued_seconds",
+            "Time for which this replica's link had a queue, so that feeds could not catch up",
+            self.link_queued.clone(),
         );
         registry.register(
             "feed_fallbacks",

@@ -105,6 +105,18 @@ struct FollowedFeed {
     is_queued: bool,
 }
 
+impl FollowedFeed {
+    fn new() -> Self {
+        Self {
+            signal: watch::Sender::new(None),
+            sent: Arc::default(),
+            queued_at: Position(0),
+            active: true,
+            is_queued: false,
+        }
+    }
+}
+
 /// One subscriber's access to the tail and to its feed's wake-ups.
 pub struct Subscription {
     subscribers: Arc<Subscribers>,
@@ -157,14 +169,7 @@ impl Subscribers {
                 Some(permits.clone().try_acquire_owned().ok()?)
             }
         };
-        let new = || FollowedFeed {
-            signal: watch::Sender::new(None),
-            sent: Arc::default(),
-            queued_at: Position(0),
-            active: true,
-            is_queued: false,
-        };
-        let followed = feeds.followed.entry(feed).or_insert_with(new);
+        let followed = feeds.followed.entry(feed).or_insert_with(FollowedFeed::new);
         self.subscribed.notify_one();
         self.metrics.feeds.subscribers.inc();
         Some(Subscription {
@@ -213,6 +218,10 @@ impl Subscribers {
                     dispatcher.call(&caller_context, Call::LinkDelay).await
             {
                 period.queue = delay;
+            }
+            if share.is_queued() {
+                let seconds = period.length.as_secs_f64();
+                self.metrics.feeds.link_queued.inc_by(seconds);
             }
             if share.observe(&period) {
                 self.feeds.lock().move_largest(began);
@@ -439,5 +448,37 @@ impl Subscription {
 impl Drop for Subscription {
     fn drop(&mut self) {
         self.subscribers.metrics.feeds.subscribers.dec();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_ledger::BankId;
+
+    use super::*;
+
+    #[test]
+    fn the_largest_feeds_are_sent_away_and_not_again_soon_after_they_come_back() {
+        let mut feeds = Feeds::default();
+        let mut moved_at = |now| {
+            let signals = [10, 20, 19, 18, 17, 16]
+                .into_iter()
+                .zip(0..)
+                .map(|(sent, bank)| {
+                    let feed = FollowedFeed::new();
+                    feed.sent.store(sent, Relaxed);
+                    let signal = feed.signal.subscribe();
+                    feeds.followed.insert(Caller::Bank(BankId(bank)), feed);
+                    (bank, signal)
+                });
+            let mut signals = Vec::from_iter(signals);
+            feeds.move_largest(now);
+            signals.retain(|it| matches!(*it.1.borrow(), Some(CutOff::LinkFull)));
+            Vec::from_iter(signals.iter().map(|it| it.0))
+        };
+        let now = Instant::now();
+        assert_eq!(moved_at(now), [1, 2]);
+        assert_eq!(moved_at(now + MOVED_FEED_MEMORY / 2), [3, 4]);
+        assert_eq!(moved_at(now + MOVED_FEED_MEMORY), [1, 2]);
     }
 }

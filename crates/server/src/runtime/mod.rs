@@ -234,11 +234,11 @@ impl Driver {
         }
     }
 
-    /// Queues a message. A new batch is packed for the members at other sites.
+    /// Queues a message. A new batch is packed for the members whose links are short of room.
     fn send(&mut self, all: MemberSet, message: Message) {
         let packed = message
             .prepared_bytes()
-            .map(|_| self.replica.distant_members());
+            .map(|_| self.replica.members_to_pack_for());
         let packed = packed.unwrap_or_default();
         self.links.push(Recipients { all, packed }, message);
     }

@@ -259,6 +259,11 @@ impl Machine {
         Some(self.process.as_ref()?.replica.status())
     }
 
+    /// How many members the running replica would pack a batch for.
+    pub fn packed_links(&self) -> Option<usize> {
+        Some(self.process.as_ref()?.replica.members_to_pack_for().len())
+    }
+
     /// Copies this machine's disk as it is now, including its unflushed writes.
     pub fn image(&self) -> Image {
         Image {

@@ -53,3 +53,24 @@ fn a_longer_route_is_not_taken_for_a_queue_for_ever() {
         .delay([C], [A, B, D, E, F], millis(15));
     assert!(link_delay(cluster.run_for(seconds(61)), C) < millis(2));
 }
+
+#[test]
+fn a_batch_is_packed_for_a_neighbour_only_after_a_queue_that_lasts() {
+    let mut cluster = six();
+    for site in [[A, B], [C, D], [E, F]] {
+        let others = cluster.all_but(site);
+        cluster.delay(site, others, millis(10));
+    }
+    cluster.run_for(seconds(61));
+    let mut packed_after = |queue, time| {
+        cluster
+            .delay([A], [B], queue)
+            .delay([A], [C, D, E, F], millis(10) + queue);
+        cluster.run_for(time).world.machines[usize::from(A)].packed_links()
+    };
+    assert_eq!(packed_after(millis(8), millis(100)), Some(4));
+    assert_eq!(packed_after(Duration::ZERO, seconds(1)), Some(4));
+    assert_eq!(packed_after(millis(8), seconds(1)), Some(5));
+    assert_eq!(packed_after(Duration::ZERO, seconds(30)), Some(5));
+    assert_eq!(packed_after(Duration::ZERO, seconds(31)), Some(4));
+}

@@ -23,11 +23,16 @@ const FIRST_RATE: f64 = 16e6;
 const LEAST_RATE: f64 = 1e6;
 
 /// The factors by which the rate changes in a period: until the first queue, while there is none,
-/// when one forms, and while it lasts.
+/// when one forms or outgrows a burst, and while it lasts.
 const FIRST_GROWTH: f64 = 1.25;
 const GROWTH: f64 = 1.07;
 const CUT: f64 = 0.75;
 const LASTING_CUT: f64 = 0.97;
+
+/// A shorter queue than this does not cut followers' rate below this many times the log's speed. An
+/// upload's bursts would otherwise cut it more often than it could grow.
+const BURST_QUEUE: Duration = Duration::from_millis(15);
+const BURST_SPEED: f64 = 2.0;
 
 /// How often it is decided whether feeds should leave.
 const ROUND: Duration = Duration::from_millis(500);
@@ -60,7 +65,8 @@ pub struct LinkShare {
     limit: f64,
     /// Whether a queue has formed since the feeds were last all level.
     has_met_queue: bool,
-    is_queued: bool,
+    /// The last measurement.
+    queue: Duration,
     floor: f64,
     round: Round,
     slow_rounds: u32,
@@ -83,7 +89,7 @@ impl Default for LinkShare {
         Self {
             limit: FIRST_RATE,
             has_met_queue: false,
-            is_queued: false,
+            queue: Duration::ZERO,
             floor: LEAST_RATE,
             round: Round::default(),
             slow_rounds: 0,
@@ -97,7 +103,7 @@ impl LinkShare {
 
     /// The bytes a second that feeds which are behind may now send.
     pub fn rate(&self) -> f64 {
-        match self.is_queued {
+        match self.is_queued() {
             true => self.floor,
             false => self.limit.max(self.floor),
         }
@@ -110,24 +116,29 @@ impl LinkShare {
 
     /// Whether the link had a queue when it was last measured.
     pub fn is_queued(&self) -> bool {
-        self.is_queued
+        self.queue >= QUEUE
     }
 
     /// Sets the rate for the next period. Returns whether some followers should now leave.
     pub fn observe(&mut self, period: &LinkPeriod) -> bool {
-        let was_queued = std::mem::replace(&mut self.is_queued, period.queue >= QUEUE);
+        let last = std::mem::replace(&mut self.queue, period.queue);
         self.floor = LEAST_RATE + period.needed;
-        self.limit *= match (self.is_queued, was_queued) {
+        let has_reached = |length| last < length && period.queue >= length;
+        let factor = match (self.is_queued(), last >= QUEUE) {
             _ if period.paced == 0 && !period.was_limited => 1.0,
-            (true, false) => CUT,
-            (true, true) => LASTING_CUT,
+            _ if has_reached(QUEUE) || has_reached(BURST_QUEUE) => CUT,
+            (true, _) => LASTING_CUT,
             // A period that was held to the floor has not tried the limit.
             (false, false) if period.was_limited && self.has_met_queue => GROWTH,
             (false, false) if period.was_limited => FIRST_GROWTH,
             (false, _) => 1.0,
         };
-        self.limit = self.limit.max(self.floor);
-        self.has_met_queue |= self.is_queued && period.paced > 0;
+        let least = match period.queue < BURST_QUEUE {
+            true => self.limit.min(LEAST_RATE + BURST_SPEED * period.needed),
+            false => 0.0,
+        };
+        self.limit = (self.limit * factor).max(least).max(self.floor);
+        self.has_met_queue |= self.is_queued() && period.paced > 0;
         self.round.add(period);
         self.round.length >= ROUND && self.end_round()
     }
@@ -226,6 +237,14 @@ mod tests {
         let noise = |nth| Duration::from_millis(if nth % 10 == 0 { 30 } else { 1 });
         let run = catch_up(1250.0, 75.0, noise);
         assert!(run.rate > 400.0, "{}", run.rate);
+        assert_eq!(run.moves, 0);
+    }
+
+    #[test]
+    fn feeds_gain_on_the_log_between_the_bursts_of_an_upload() {
+        let bursts = |nth| Duration::from_millis(if nth % 5 >= 3 { 8 } else { 0 });
+        let run = catch_up(140.0, 10.0, bursts);
+        assert!(run.rate > 50.0, "{}", run.rate);
         assert_eq!(run.moves, 0);
     }
 

@@ -1,4 +1,4 @@
-//! Packs the batches on a connection to another site, where bandwidth is scarce.
+//! Packs the batches on a connection whose bandwidth is scarce, such as one to another site.
 //!
 //! Each end keeps a history of what the connection has carried. An outbox may drop a frame, so a
 //! message is packed only when it is about to be written, and a new connection starts a new history.
