@@ -143,7 +143,7 @@ impl FeedMetrics {
         );
         registry.register(
             "feed_link_queued_seconds",
-            "Time for which this replica's link had a queue, so that feeds could not catch up",
+            "Time for which this replica's link had a queue while feeds were busy",
             self.link_queued.clone(),
         );
         registry.register(

@@ -1,7 +1,7 @@
 //! Decides how much of a replica's link its feeds may use to catch up, and when some should leave.
 //!
 //! Batches, acks and pages all wait in the link's one queue. So feeds that are behind get a rate, which
-//! grows while that queue is empty. While it is not, they get only what keeps them from falling
+//! grows while that queue is empty. If a queue stays, they get only what keeps them from falling
 //! further behind, which they would take anyway if they were level.
 //!
 //! That cannot help a link that is too narrow for its feeds even when they are level. The largest
@@ -23,16 +23,16 @@ const FIRST_RATE: f64 = 16e6;
 const LEAST_RATE: f64 = 1e6;
 
 /// The factors by which the rate changes in a period: until the first queue, while there is none,
-/// when one forms or outgrows a burst, and while it lasts.
+/// when one stays, and while it lasts.
 const FIRST_GROWTH: f64 = 1.25;
 const GROWTH: f64 = 1.07;
 const CUT: f64 = 0.75;
 const LASTING_CUT: f64 = 0.97;
 
-/// A shorter queue than this does not cut followers' rate below this many times the log's speed. An
-/// upload's bursts would otherwise cut it more often than it could grow.
+/// A queue that is shorter than this, and ends within so many periods, only stops the rate from
+/// growing. An upload's bursts would otherwise cut it more often than it could grow.
 const BURST_QUEUE: Duration = Duration::from_millis(15);
-const BURST_SPEED: f64 = 2.0;
+const BURST_PERIODS: u64 = 3;
 
 /// How often it is decided whether feeds should leave.
 const ROUND: Duration = Duration::from_millis(500);
@@ -65,8 +65,10 @@ pub struct LinkShare {
     limit: f64,
     /// Whether a queue has formed since the feeds were last all level.
     has_met_queue: bool,
-    /// The last measurement.
-    queue: Duration,
+    /// How many measurements in a row have shown a queue.
+    queued_periods: u64,
+    /// Whether the rate is held to the floor until the queue has gone.
+    is_paused: bool,
     floor: f64,
     round: Round,
     slow_rounds: u32,
@@ -89,7 +91,8 @@ impl Default for LinkShare {
         Self {
             limit: FIRST_RATE,
             has_met_queue: false,
-            queue: Duration::ZERO,
+            queued_periods: 0,
+            is_paused: false,
             floor: LEAST_RATE,
             round: Round::default(),
             slow_rounds: 0,
@@ -103,7 +106,7 @@ impl LinkShare {
 
     /// The bytes a second that feeds which are behind may now send.
     pub fn rate(&self) -> f64 {
-        match self.is_queued() {
+        match self.is_paused {
             true => self.floor,
             false => self.limit.max(self.floor),
         }
@@ -116,29 +119,31 @@ impl LinkShare {
 
     /// Whether the link had a queue when it was last measured.
     pub fn is_queued(&self) -> bool {
-        self.queue >= QUEUE
+        self.queued_periods > 0
     }
 
     /// Sets the rate for the next period. Returns whether some followers should now leave.
     pub fn observe(&mut self, period: &LinkPeriod) -> bool {
-        let last = std::mem::replace(&mut self.queue, period.queue);
+        let was_paused = self.is_paused;
+        self.queued_periods = match period.queue >= QUEUE {
+            true => self.queued_periods + 1,
+            false => 0,
+        };
+        // Until a rate has been found, it grows too fast to wait and see.
+        let is_burst = period.queue < BURST_QUEUE && self.queued_periods <= BURST_PERIODS;
+        self.is_paused = self.is_queued() && (was_paused || !is_burst || !self.has_met_queue);
         self.floor = LEAST_RATE + period.needed;
-        let has_reached = |length| last < length && period.queue >= length;
-        let factor = match (self.is_queued(), last >= QUEUE) {
+        self.limit *= match (self.is_paused, was_paused) {
             _ if period.paced == 0 && !period.was_limited => 1.0,
-            _ if has_reached(QUEUE) || has_reached(BURST_QUEUE) => CUT,
-            (true, _) => LASTING_CUT,
+            (true, false) => CUT,
+            (true, true) => LASTING_CUT,
             // A period that was held to the floor has not tried the limit.
-            (false, false) if period.was_limited && self.has_met_queue => GROWTH,
-            (false, false) if period.was_limited => FIRST_GROWTH,
-            (false, _) => 1.0,
+            _ if was_paused || self.is_queued() || !period.was_limited => 1.0,
+            _ if self.has_met_queue => GROWTH,
+            _ => FIRST_GROWTH,
         };
-        let least = match period.queue < BURST_QUEUE {
-            true => self.limit.min(LEAST_RATE + BURST_SPEED * period.needed),
-            false => 0.0,
-        };
-        self.limit = (self.limit * factor).max(least).max(self.floor);
-        self.has_met_queue |= self.is_queued() && period.paced > 0;
+        self.limit = self.limit.max(self.floor);
+        self.has_met_queue |= self.is_paused && period.paced > 0;
         self.round.add(period);
         self.round.length >= ROUND && self.end_round()
     }
@@ -244,7 +249,7 @@ mod tests {
     fn feeds_gain_on_the_log_between_the_bursts_of_an_upload() {
         let bursts = |nth| Duration::from_millis(if nth % 5 >= 3 { 8 } else { 0 });
         let run = catch_up(140.0, 10.0, bursts);
-        assert!(run.rate > 50.0, "{}", run.rate);
+        assert!(run.rate > 90.0, "{}", run.rate);
         assert_eq!(run.moves, 0);
     }
 

@@ -84,7 +84,7 @@ impl Followers {
         cursor: (u64, u64),
     ) -> Result<Self> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let threads = args.threads.map_or(cores / 4, usize::from).clamp(1, 4);
+        let threads = args.threads.map_or(cores / 4, usize::from).clamp(1, 8);
         let mut starting = Vec::new();
         for nth in 0..args.followers {
             let bank = expected.first_bank + nth % expected.banks;
