@@ -6,7 +6,7 @@
 
 **Cause.** Pages of old entries were sent as fast as TCP allowed, on 75 connections, into the one queue that batches and acks also use.
 
-**Fix.** A replica measures that queue, and paces such pages to keep it short. The worst second had 285 ms. [The journal](../commits-first-on-the-link.md) has the design.
+**Fix.** A replica measures that queue, and paces such pages to keep it short. The worst second then had 260 to 358 ms. [The journal](../commits-first-on-the-link.md) has the design.
 
 **Test.** `feeds_take_most_of_what_commits_leave_and_keep_the_queue_short`, and `crates/sim/tests/cluster/link_delay.rs` for the measurement.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** Five groups of followers began 10 to 14 s late, at a million entries a second. Together they then advanced at a sixth of the log's speed, for as long as the load lasted.
 
-**Cause.** One job loaded the backlog for all groups, and each group needs the whole log decoded. The recipients of only two segments were cached, so with more groups each chunk also read a whole segment's bank index.
+**Cause.** One job loaded the backlog for all groups, and each group needs the whole log decoded. The recipients of only two segments were cached, so with more groups each chunk could also cost a whole segment's bank index.
 
 **Fix.** Up to four chunks are loaded at once, eight segments' recipients are cached, and followers yield to a group that is behind them, so that the groups join. All were level 5 s after the last began.
 [The journal](../commits-first-on-the-link.md#feeds-that-stay-behind) has the figures.
