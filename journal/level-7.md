@@ -9,7 +9,7 @@ With level 7, the first recovery after an upgrade would have closed the ledger a
 | Every plan raises it, but a proven one opens it | Level 7's limits could then stop a bank with no warning, and the raise could not be undone |
 | **Only a proven recovery keeps the level, from level 6 on** | Chosen. Below level 6 a plan still raises, as in 0.6.0, since it binds machines and anchors that level 5 does not have |
 
-A recovery is proven if a cold start could have chosen the same log. One limit remains. If a store still has entries that an earlier restore gave up, every later plan lists them, and so is not proven ([S695](bugs/S695.md)).
+A recovery is proven if a cold start could have chosen the same log. Entries that an earlier restore gave up do not count against that ([S695](bugs/S695.md)).
 
 **The oldest level that is served stays 5,** since a cluster of 0.6.0 need not have been raised. A cluster of 0.5.0 must go through 0.6.0, because [wire version 15](checkpoints-that-differ.md) ended version 13. The simulator's older release now offers level 5 or 6, by the seed, and its operator asks for the next level and the newest in turn.
 

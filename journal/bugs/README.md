@@ -993,7 +993,7 @@ The tests of 0.6.0 used the numbers from U1 again. A page with such a number has
 | [S691](S691.md) | The undo of a restore is not refused if its ledger was opened with every store given up | fixed |
 | [S692](S692.md) | A retry can name another earlier use of its ID | open |
 | [S694](S694.md) | The operator cannot repeat a file of posts that the payee and then the payer have imported | fixed |
-| [S695](S695.md) | A recovery that loses nothing closes the ledger if an earlier restore gave up entries | open |
+| [S695](S695.md) | A recovery that loses nothing closes the ledger if an earlier restore gave up entries | fixed |
 | [S696](S696.md) | A restore keeps only about 780,000 of the refusals that it cuts off | open |
 | [S697](S697.md) | Just after a recovery, `archive verify` said that the kept log was not in the ledger | fixed |
 | [S698](S698.md) | `import` accepted an empty name | fixed |

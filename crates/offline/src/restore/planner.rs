@@ -114,7 +114,7 @@ impl Plan {
         };
         let (mut report, mut clocks) = plan.list_losses(pool, sources, settings, &chosen, walk)?;
         revived::refuse(pool, walk, settings, &plan, &chosen, &report.census)?;
-        let is_proven = settings.is_in_place && is_like_a_cold_start(&report);
+        let is_proven = settings.is_in_place && is_like_a_cold_start(pool, &chosen, &report)?;
         plan.level = migration::choose_level(&mut report, kept_level, is_proven);
         // A ledger that was raised since its checkpoint may not have heard from a fast clock yet.
         let base_level = level_at(pool, chosen.base, &chosen.controls, Head::GENESIS)?;
@@ -205,7 +205,7 @@ impl Plan {
             }
         }
         report.leaves_closed = !(settings.is_in_place
-            && is_like_a_cold_start(&report)
+            && is_like_a_cold_start(pool, chosen, &report)?
             && entry::is_open(pool, self.kept)?);
         Ok((report, clocks))
     }
@@ -344,12 +344,27 @@ impl Plan {
 
 /// Whether the replicas could have started from these sources by themselves, with the same log. Otherwise
 /// lost money could be spent again before its bank has sent the payment again. Unlike `--yes`, a cold
-/// start needs no archive.
-fn is_like_a_cold_start(report: &Report) -> bool {
+/// start needs no archive, and passes over what an earlier plan of this log has listed and given up.
+fn is_like_a_cold_start(
+    pool: &Pool,
+    chosen: &Chosen,
+    report: &Report,
+) -> Result<bool, RestoreError> {
     let mut report = report.clone();
+    if !chosen.recorded.is_empty() {
+        let plans = pool.all_plans()?;
+        let earlier = plans.iter().filter_map(|it| it.report.as_ref());
+        let listed = Vec::from_iter(earlier.flat_map(Report::given_up));
+        // A record can also excuse a loss that no plan named, which nobody may have seen.
+        let is_listed = |loss: &Loss| {
+            let name = |it: &Loss| (it.incarnation, it.id);
+            loss.id != Hash::ZERO && listed.iter().any(|it| name(it) == name(loss))
+        };
+        (report.losses).retain(|it| !(chosen.recorded.contains(it) && is_listed(it)));
+    }
     let unknowns = &mut report.census.unknowns;
     unknowns.retain(|it| !matches!(it, Unknown::NoStore | Unknown::OtherStores));
-    !report.may_lose_entries()
+    Ok(!report.may_lose_entries())
 }
 
 /// Says whose a later incarnation's watermark is.

@@ -215,6 +215,8 @@ pub(super) struct Operator {
     pub to_open: Option<u64>,
     /// How many plans the operator has confirmed.
     pub confirmations: u64,
+    /// The incarnation and last block of each loss that the plans carried out so far have listed.
+    pub given_up: Vec<(Option<u64>, mendlog_base::Hash)>,
     /// Whether plans are carried out with no fence.
     pub skips_fence: bool,
     kinds: Vec<WaitKind>,
@@ -232,6 +234,14 @@ pub(super) struct Operator {
     lost_tail_at: Option<std::time::Duration>,
     /// The replica and the boot number of each process that was seen serving.
     served: BTreeSet<(ReplicaId, u64)>,
+}
+
+impl Operator {
+    /// Remembers what a plan that has been carried out has given up.
+    pub fn note_given_up(&mut self, plan: &mendlog_offline::restore::Plan) {
+        let losses = plan.report().given_up();
+        (self.given_up).extend(losses.map(|it| (it.incarnation, it.id)));
+    }
 }
 
 impl Operator {

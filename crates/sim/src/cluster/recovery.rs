@@ -134,18 +134,25 @@ impl Cluster {
         let is_due = self.operator.to_open.is_some() || self.may_have_lost(plan);
         self.operator.to_open = is_due.then_some(plan.founding.incarnation);
         ensure!(
-            plan.report().leaves_closed || !self.may_have_lost(plan),
+            plan.report().leaves_closed || !self.may_have_lost_more(plan),
             Guarantee::Durable,
             "a recovery that may have lost payments takes new ones at once"
         );
+        self.operator.note_given_up(plan);
     }
 
     /// Whether a recovery's report leaves it possible that an acknowledged entry is lost.
     pub fn may_have_lost(&self, plan: &Plan) -> bool {
+        plan.report().given_up().next().is_some() || self.may_have_lost_more(plan)
+    }
+
+    /// The same, apart from the entries that the operator has given up with an earlier plan.
+    fn may_have_lost_more(&self, plan: &Plan) -> bool {
+        let was_given_up = &self.operator.given_up;
         let report = plan.report();
         let census = &report.census;
         report.witnesses.len() < self.world.setup.cold_start_quorum()
-            || report.given_up().next().is_some()
+            || (report.given_up()).any(|it| !was_given_up.contains(&(it.incarnation, it.id)))
             || !report.cautions.is_empty()
             || !census.unread_stores.is_empty()
             || census.clusters.len() > 1

@@ -104,6 +104,7 @@ impl Cluster {
             .iter()
             .for_each(|member| self.world.end(member, CrashKind::PowerCut));
         self.operator.to_open = None;
+        self.operator.note_given_up(plan);
         let unchanged = self.world.accept_restore(plan, members, salvaged, is_undo);
         self.subscribers.rewind(&mut self.world, unchanged);
     }

@@ -375,7 +375,8 @@ impl Operator {
         let last = self.acknowledged.last();
         assert!(last.is_none_or(|&it| it <= report.kept.position));
         let may_have_lost = self.cluster.may_have_lost(&report);
-        assert_eq!(report.report().leaves_closed, may_have_lost);
+        // `accept_recovery` has checked that it stays closed if it may have lost anything new.
+        assert!(may_have_lost || !report.report().leaves_closed);
         self.run_cluster();
     }
 

@@ -154,9 +154,9 @@ fn a_plan_that_loses_nothing_spares_only_the_banks_that_reconciled_with_the_last
     assert_eq!(stand_since(&mut cluster), Some(lossy.founding.incarnation));
 }
 
+/// Bug S695.
 #[test]
-#[should_panic(expected = "a recovery that loses nothing closes the ledger")]
-fn known_bug_s695_entries_that_an_earlier_restore_gave_up_do_not_close_a_recovered_ledger() {
+fn entries_that_an_earlier_restore_gave_up_do_not_close_a_recovered_ledger() {
     for gives_up in [false, true] {
         let mut cluster = Cluster::formatted(Setup {
             has_machine_ids: true,
@@ -181,11 +181,10 @@ fn known_bug_s695_entries_that_an_earlier_restore_gave_up_do_not_close_a_recover
         let report = plan.report();
         let is_old = |it| plan.given_up_earlier.contains(it);
         assert!(report.given_up().all(is_old));
-        assert!(gives_up || !report.leaves_closed);
-        assert!(
-            !report.leaves_closed,
-            "a recovery that loses nothing closes the ledger"
-        );
+        assert_eq!(report.given_up().next().is_some(), gives_up);
+        assert!(!report.leaves_closed);
+        assert!(!cluster.recover(0..3).report().leaves_closed);
+        cluster.start(0..3).assert_serves().assert_guarantees_hold();
     }
 }
 
