@@ -19,6 +19,6 @@ A refusal is final, so it also holds back a later line that closes a held-back h
 | Read the marks, and work out what waits | It would be a second copy of the fence's rule, with its dates and leads |
 | Hold back every later debit of an account that a waiting line pays into | One small fee from the silent bank would stop all the funding from the operator's account |
 
-**Test.** `a_silent_bank_stops_only_its_own_lines_of_a_file_and_those_that_need_them`. It replaces a test that asserted the bug. No test has a net debit cap.
+**Test.** `a_silent_bank_stops_only_its_own_lines_of_a_file_and_those_that_need_them`. It replaces a test that asserted the bug. `a_line_that_needs_room_under_a_cap_from_a_silent_banks_line_is_held_back_too` has a cap.
 
 **Cost.** About 22 more calls for each silent bank, and two reads for each request once a line waits. Each post that waits is found by itself. The operator must still lift the two-person rule to import, as at any other time.

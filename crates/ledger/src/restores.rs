@@ -20,6 +20,7 @@ use crate::{BankId, IncarnationFlags, Outcome, Restored, TransferId};
 const RECENT: Duration = Duration::from_secs(7 * 24 * 3600);
 
 // In a snapshot, these stand for the position in a row that is no restore.
+const PAST_DOUBTS_ROW: Position = Position(u64::MAX - 6);
 const LOST_VOID_ROW: Position = Position(u64::MAX - 5);
 const VOIDING_BANK_ROW: Position = Position(u64::MAX - 4);
 const EARLIER_FENCE_ROW: Position = Position(u64::MAX - 3);
@@ -80,6 +81,8 @@ pub struct Restores {
     /// From level 7, those that were recent when the last was raised, oldest first.
     pub(crate) earlier_fences: Vec<Fence>,
     pub(crate) waits: Option<Waits>,
+    /// [`Self::doubts`] at the raise to level 7, if the ledger was open then.
+    pub(crate) past_doubts: u64,
     pub(crate) leads: DateLeads,
     pub(crate) lost_voids: LostVoids,
     pub(crate) closed: bool,
@@ -287,7 +290,7 @@ impl Restores {
     /// Makes old transfers wait for marks, from the first opening after a fence was raised.
     pub(crate) fn begin_waits(&mut self, old_holds_until: Option<Timestamp>) {
         let doubts = self.doubts();
-        let doubted_at = match doubts > self.waits.map_or(0, |it| it.doubts) {
+        let doubted_at = match doubts > self.waits.map_or(self.past_doubts, |it| it.doubts) {
             true => self.fence.map(|it| it.restored_at),
             false => self.waits.and_then(|it| it.doubted_at),
         };
@@ -296,6 +299,14 @@ impl Restores {
             doubted_at,
             old_holds_until,
         });
+    }
+
+    /// Notes the raise to level 7. An open ledger has been paying despite its doubts, so a later restore
+    /// gains nothing by making every bank wait for them.
+    pub(crate) fn note_raise(&mut self) {
+        if !self.closed {
+            self.past_doubts = self.doubts();
+        }
     }
 
     /// A number that grows with each plan that keeps an unproven tail, or that undoes another plan.
@@ -356,6 +367,9 @@ impl Restores {
                 add(LOST_VOID_ROW, (hold.0 >> 64) as u64, hold.0 as u64);
             }
         }
+        if self.past_doubts > 0 {
+            add(PAST_DOUBTS_ROW, self.past_doubts, 0);
+        }
         if rows.is_empty() {
             return;
         }
@@ -396,6 +410,7 @@ impl Restores {
                 let hold = u128::from(row.incarnation) << 64 | u128::from(row.parent);
                 self.lost_voids.add(bank, restored_at, TransferId(hold));
             }
+            (PAST_DOUBTS_ROW, _) => self.past_doubts = row.incarnation,
             (OLD_HOLDS_ROW, Some(waits)) => waits.old_holds_until = last.map(Timestamp),
             (WAITS_ROW, None) if self.fence.is_some() => {
                 self.waits = Some(Waits {
@@ -404,7 +419,7 @@ impl Restores {
                     old_holds_until: None,
                 })
             }
-            _ if row.position >= LOST_VOID_ROW || !has_only_forks_and_limits => return false,
+            _ if row.position >= PAST_DOUBTS_ROW || !has_only_forks_and_limits => return false,
             _ if row.incarnation == 0 => self.limits.push((row.parent, row.position)),
             (Position(0), _) => {
                 self.fence = Some(Fence {
@@ -634,6 +649,7 @@ mod tests {
             restored_at: Position(101),
             opened_at: Some(Timestamp(2)),
         });
+        with_the_rest.past_doubts = 2;
         cases.push(with_the_rest);
         for restores in cases {
             ledger.restores = restores.into();
@@ -659,11 +675,11 @@ mod tests {
         );
     }
 
-    #[test]
-    #[should_panic(expected = "an ordinary restore makes new payments wait")]
-    fn known_bug_s606_a_doubt_from_below_level_7_is_not_dated_at_a_later_restore() {
+    /// Whether new payments wait after two restores with these unproven tails, of which only the second
+    /// is opened at level 7.
+    fn do_new_payments_wait(tails: [u32; 2], is_raised_by_the_plan: bool) -> bool {
         let mut restores = Restores::default();
-        for (position, unproven) in [(101, 5), (201, 0)] {
+        for (position, unproven) in [101, 201].into_iter().zip(tails) {
             let flags = IncarnationFlags {
                 unproven,
                 is_unpublished: false,
@@ -678,14 +694,33 @@ mod tests {
                     ..CursorLimits::NONE
                 },
             };
+            if position == 201 && !is_raised_by_the_plan {
+                restores.note_raise();
+            }
             restores.restore(Position(position), restored);
             restores.raise_fence(Level::V6, Timestamp(0));
+            if position == 201 && is_raised_by_the_plan {
+                restores.note_raise();
+            }
             restores.open(incarnation, Timestamp(position));
         }
         restores.begin_waits(None);
-        assert_ne!(
-            restores.waits.unwrap().doubted_at,
-            Some(Position(201)),
+        restores.waits.unwrap().doubted_at.is_some()
+    }
+
+    #[test]
+    fn only_a_doubt_since_the_raise_to_level_7_makes_new_payments_wait() {
+        assert!(!do_new_payments_wait([5, 0], false));
+        for tails in [[5, 5], [0, 5]] {
+            assert!(do_new_payments_wait(tails, false) && do_new_payments_wait(tails, true));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "an ordinary restore makes new payments wait")]
+    fn known_bug_s606_a_doubt_from_below_level_7_is_not_dated_at_a_later_restore() {
+        assert!(
+            !do_new_payments_wait([5, 0], true),
             "an ordinary restore makes new payments wait"
         );
     }

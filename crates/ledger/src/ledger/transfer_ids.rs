@@ -186,6 +186,7 @@ impl Ledger {
         }
         if self.level < Level::V7 && to >= Level::V7 {
             self.window.let_lead_lapse(context.time);
+            Arc::make_mut(&mut self.restores).note_raise();
         }
     }
 

@@ -4,7 +4,9 @@
 use std::fs;
 use std::time::Duration;
 
-use mendlog_client::{Account, AccountId, Client, Error, Outcome, Receipt, Transfer, Uuid};
+use mendlog_client::{
+    Account, AccountId, Client, Control, Error, Outcome, Receipt, Transfer, Uuid,
+};
 
 use super::{archive_flag, pay, restore_closed, wait_until_archived};
 use crate::cluster::{Cluster, Ran};
@@ -388,6 +390,31 @@ async fn a_silent_bank_stops_only_its_own_lines_of_a_file_and_those_that_need_th
     run_as(&cluster, "bank-2", &mark).assert_ok();
     operate(&cluster, &import).assert_ok();
     assert_eq!(received_by_bank_2(&cluster).await, 2590 - 104);
+}
+
+#[tokio::test]
+async fn a_line_that_needs_room_under_a_cap_from_a_silent_banks_line_is_held_back_too() {
+    let mut cluster = three_banks().await;
+    let cap = Control::SetNetDebitCap {
+        bank: 1,
+        currency: "GBP".into(),
+        cap: Some(50),
+    };
+    let capped = cluster.client().apply_controls(vec![cap]).await;
+    let kept = capped.unwrap().all_accepted().unwrap();
+    let lines = [pay(3, 1, 100), pay(1, 2, 40), pay(1, 2, 80)];
+    write_file(&cluster, "file.csv", &lines.map(|it| line_of(&it)).concat());
+    let incarnation = lose_after(&mut cluster, kept).await;
+    let mark = format!("limits set --reconciled {incarnation}");
+    operate(&cluster, &mark).assert_ok();
+    operate(&cluster, &format!("{mark} --bank 1")).assert_ok();
+
+    let import = format!("import file.csv --incarnation {incarnation}");
+    operate(&cluster, &import).assert_fails(5, "2 lines were held back");
+    assert_eq!(received_by_bank_2(&cluster).await, 40);
+    run_as(&cluster, "bank-3", &mark).assert_ok();
+    operate(&cluster, &import).assert_ok();
+    assert_eq!(received_by_bank_2(&cluster).await, 120);
 }
 
 /// Bugs U23 and U25.
