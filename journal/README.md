@@ -151,6 +151,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [own-http2.md](own-http2.md) | An HTTP/2 server of our own: what it gains, and why it is only a patch |
 | [binary-ids.md](binary-ids.md) | Binary IDs and the compact feed, and how clients use them during an upgrade |
 | [encoding-once.md](encoding-once.md) | The cost of leaves and of feeds' pages, and why followers that fell behind never caught up |
+| [each-entry.md](each-entry.md) | A second pass over the work for each entry, what sets its limit, and what fat LTO gains and costs |
 | [the-flat-profile.md](the-flat-profile.md) | What was left to gain in processor time, and how to measure gains of 2% on a noisy machine |
 | [the-primarys-driver.md](the-primarys-driver.md) | What the primary's driver does, what each way of relieving it gains, and how to compare variants within one run |
 | [single-transfers.md](single-transfers.md) | Where `peak` and `mixed` stand against the reference server, and eleven variants that did not close the gap |
