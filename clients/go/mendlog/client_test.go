@@ -58,7 +58,11 @@ func (f *fakeReplica) ReadLog(request *api.ReadLogRequest, stream grpc.ServerStr
 }
 
 func clientOf(t *testing.T, replicas ...*fakeReplica) *Client {
-	config := Config{InOrder: true, Deadline: time.Minute, Patience: time.Minute}
+	return clientWith(t, Config{InOrder: true, Deadline: time.Minute, Patience: time.Minute}, replicas...)
+}
+
+// clientWith adds the replicas' addresses after any that the configuration has.
+func clientWith(t *testing.T, config Config, replicas ...*fakeReplica) *Client {
 	for _, replica := range replicas {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -96,6 +100,23 @@ func requireUnknown(t *testing.T, err error) *UnknownError {
 		t.Fatalf("want only an unknown outcome, got %v", err)
 	}
 	return unknown
+}
+
+func TestTheNeighbourOfASilentReplicaIsNotWaitedFor(t *testing.T) {
+	// The deadline would pass during a second silence.
+	config := Config{InOrder: true, Patience: 2 * time.Second, Deadline: 4500 * time.Millisecond}
+	for range 2 {
+		silent, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer silent.Close()
+		config.Addresses = append(config.Addresses, silent.Addr().String())
+	}
+	client := clientWith(t, config, answering(api.Outcome_OUTCOME_ACCEPTED))
+	if _, err := client.Pay(t.Context(), NewTransfer(1, 2, 3)); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestAWriteThatMayHaveRunStaysUnknownWhateverLaterAttemptsGet(t *testing.T) {

@@ -55,7 +55,7 @@ func (f *feed) run(ctx context.Context) error {
 	due := time.Now().Add(f.route.deadline)
 	for {
 		link := f.retries.link()
-		err := link.connect(ctx, min(f.retries.patience(), time.Until(due)))
+		err := f.retries.connect(ctx, link, min(f.retries.patience(), time.Until(due)))
 		if err == nil {
 			err = f.read(ctx, link)
 		}

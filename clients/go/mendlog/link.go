@@ -82,6 +82,11 @@ func (l *link) connect(ctx context.Context, patience time.Duration) error {
 	if l.conn.GetState() == connectivity.Ready && l.trouble.Load() != nil {
 		return nil
 	}
+	return l.greet(ctx, patience)
+}
+
+// greet returns once the replica has answered a status call.
+func (l *link) greet(ctx context.Context, patience time.Duration) error {
 	_, err := l.status(ctx, patience)
 	if reason := l.refusal.Load(); err != nil && reason != nil {
 		return status.Error(codes.Unauthenticated, *reason)

@@ -24,6 +24,8 @@ const (
 	// Rate limits are the same at every replica, but one may be short of memory. So a client leaves it after this long.
 	longestOverload = 3 * time.Second
 	maxRequestBytes = 4 << 20
+	// A replica is slow to connect after the client's patience divided by this. A status never waits for a fail-over.
+	slowConnectDivisor = 4
 )
 
 // finalCodes are the errors that every replica would give, and after which nothing ran. They are not retried.
@@ -76,7 +78,7 @@ func (r *route) Invoke(ctx context.Context, method string, request, answer any, 
 	mayHaveRun := false
 	for retries := (retries{route: r}); ; {
 		link := retries.link()
-		err := link.connect(ctx, retries.patience())
+		err := retries.connect(ctx, link, retries.patience())
 		if err == nil {
 			err = link.checkUnderstood(request)
 		}
@@ -127,6 +129,28 @@ func (r *retries) link() *link {
 func (r *retries) patience() time.Duration {
 	grown := time.Duration(float64(r.route.patience) * math.Pow(1.5, float64(min(r.silences, 16))))
 	return max(min(grown, longestAttempt), r.route.patience)
+}
+
+// connect returns once the replica has accepted a connection. Replicas tend to fail a site at a time. So after a
+// silence it also tries the next replica if this one is slow, and gives this one up if the other answers first.
+func (r *retries) connect(ctx context.Context, link *link, patience time.Duration) error {
+	next := r.route.links[(r.moves+1)%uint64(len(r.route.links))]
+	if r.silences == 0 || next == link {
+		return link.connect(ctx, patience)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(r.route.patience/slowConnectDivisor, func() {
+		if _, err := next.status(ctx, patience); err == nil {
+			cancel(errSilent)
+		}
+	}).Stop()
+	// A connection to a site that has gone silent still looks ready.
+	err := link.greet(ctx, patience)
+	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+		return errSilent
+	}
+	return err
 }
 
 // attempt runs a call, and abandons it if the replica stops serving.

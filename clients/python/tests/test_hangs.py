@@ -44,6 +44,16 @@ class HangsTest(unittest.TestCase):
         with Cluster(replicas=1) as cluster:
             subprocess.run([sys.executable, "-c", FOLLOWER, cluster.addresses[0]], check=True, timeout=90)
 
+    def test_the_neighbour_of_a_silent_replica_is_not_waited_for(self) -> None:
+        with Cluster(replicas=1) as cluster:
+            site = [socket.create_server(("127.0.0.1", 0)) for _ in range(2)]
+            for silent in site:
+                self.addCleanup(silent.close)
+            addresses = [*(f"127.0.0.1:{it.getsockname()[1]}" for it in site), *cluster.addresses]
+            # The deadline would pass during a second silence.
+            with Client(addresses, attempt_timeout=3, deadline=7, in_order=True) as client:
+                client.accounts([1])
+
     def test_a_call_fails_over_while_a_name_is_still_being_resolved(self) -> None:
         resolve = socket.getaddrinfo
         answered, gave_up = threading.Event(), threading.Event()

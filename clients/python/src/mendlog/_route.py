@@ -12,6 +12,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
+from concurrent.futures import TimeoutError as FutureTimeout
 from contextlib import suppress
 from typing import TypeVar
 
@@ -47,6 +48,8 @@ MAX_QUEUED = 1.75
 MAX_ANSWER_BYTES = 64 << 20
 # A hedge wins if its answer leads by this share of the attempt timeout.
 HEDGE_LEAD = 0.25
+# A replica is slow to open after this share of the attempt timeout. A status never waits for a fail-over.
+SLOW_OPEN = 0.25
 # The highest number of a field of a transfer that every release knows.
 LAST_FIELD_OF_LEVEL_3 = api.Transfer.REASON_FIELD_NUMBER
 # The errors that every replica would give, and after which nothing ran. They are not retried.
@@ -85,6 +88,8 @@ class Link:
         self._unchecked = credentials if kept is None else None
         self._handshake = threading.Lock()
         self.has_answered = False
+        # A link to the next replica, if this one has been slow to open.
+        self.next: Link | None = None
         # The problem that the replica reported in its last status, if any.
         self.trouble = ""
         self.takes_binary_ids = False
@@ -118,6 +123,22 @@ class Link:
         if not self.has_answered:
             self.status(timeout)
             self.has_answered = True
+
+    def open_in_background(self, timeout: float) -> "Future[None]":
+        """Makes both of those checks on another thread."""
+        opened: Future[None] = Future()
+
+        def run() -> None:
+            try:
+                self.check_certificates(timeout)
+                self.check_status(timeout)
+            except Exception as error:
+                opened.set_exception(error)
+            else:
+                opened.set_result(None)
+
+        threading.Thread(target=run, daemon=True).start()
+        return opened
 
     def status(self, timeout: float) -> api.GetStatusResponse:
         """Fetches the replica's status, and stores its `trouble` text."""
@@ -206,7 +227,19 @@ class Route:
                 if keep:
                     self._kept[failed.address] = failed.channel
                 address = self.addresses[self._moves % len(self.addresses)]
+                if failed.next and failed.next.has_answered:
+                    self._kept[failed.next.address] = failed.next.channel
                 self.link = Link(address, self._credentials, self._kept.pop(address, None))
+
+    def link_after(self, slow: Link) -> Link | None:
+        """The link to the replica after `slow`, which all calls share. None if `slow` has been left, or is alone."""
+        with self._lock:
+            if self.link is not slow or self.closed or len(self.addresses) == 1:
+                return None
+            if slow.next is None:
+                address = self.addresses[(self._moves + 1) % len(self.addresses)]
+                slow.next = Link(address, self._credentials, self._kept.get(address))
+            return slow.next
 
     def choose_rival(self, slow: Link) -> Link | None:
         """A new link to another replica, if `slow` is in use and the budget allows a hedge."""
@@ -306,6 +339,25 @@ class Attempts:
         timeout = max(self.least_timeout, 4 * self.route.latency) * 1.5 ** min(self.silences, 16)
         return min(max(min(timeout, MAX_ATTEMPT_TIMEOUT), self.least_timeout), self.due - time.monotonic())
 
+    def open(self, link: Link) -> None:
+        """Waits until the replica has answered a status call.
+
+        Replicas tend to fail a site at a time. So after a silence, the next replica is tried too if this one is slow.
+        This one then counts as silent if the other answers first.
+        """
+        if link.has_answered or not self.silences:
+            link.check_certificates(self.timeout())
+            return link.check_status(self.timeout())
+        opened = link.open_in_background(self.timeout())
+        if not wait([opened], self.route.attempt_timeout * SLOW_OPEN).done and (other := self.route.link_after(link)):
+            wait([opened, other.open_in_background(self.timeout())], return_when=FIRST_COMPLETED)
+            if other.has_answered and not opened.done():
+                raise Silent
+        try:
+            return opened.result(max(0, self.due - time.monotonic()))
+        except FutureTimeout as error:
+            raise Silent from error
+
     def call(
         self, method: str, request: Message, answer: type[Answer], fault: Callable[[Answer], str | None] | None = None
     ) -> Answer:
@@ -315,8 +367,7 @@ class Attempts:
             if self.route.closed:
                 raise Unavailable("the client is closed")
             try:
-                link.check_certificates(self.timeout())
-                link.check_status(self.timeout())
+                self.open(link)
                 link.check_understood(request)
                 sent, began = True, time.monotonic()
                 if answer is api.WriteResponse:

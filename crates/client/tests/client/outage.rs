@@ -95,6 +95,27 @@ async fn callers_that_give_up_on_a_frozen_replica_do_not_each_dial_it() {
 }
 
 #[tokio::test]
+async fn the_next_replica_is_dialled_before_a_silent_one_is_left() {
+    let fake = Fake::start(&[&[Step::RunThenFreeze], &[]]).await;
+    let client = fake.client(Options {
+        attempt_timeout: Duration::from_secs(4),
+        ..Options::default()
+    });
+    let moves_at_second_dial = async {
+        while fake.shared.dials.load(Relaxed) < 2 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        client.stats().moves
+    };
+
+    let (answer, moves) = tokio::join!(client.pay(of(5)), moves_at_second_dial);
+
+    answer.unwrap();
+    assert_eq!(moves, 0);
+    assert_eq!(fake.shared.dials.load(Relaxed), 2);
+}
+
+#[tokio::test]
 async fn only_a_few_requests_are_sent_again_until_some_are_answered() {
     let fake = Fake::start(&[&[Step::Swallow], &[Step::Swallow], &[], &[], &[], &[]]).await;
     let client = fake.client(Options {

@@ -21,6 +21,9 @@ final class Call<Q, A> {
   /** A hedge wins if its answer leads by the attempt timeout divided by this. */
   private static final int HEDGE_LEAD_DIVISOR = 4;
 
+  /** A link is slow to open after the attempt timeout divided by this. */
+  private static final int SLOW_OPEN_DIVISOR = 4;
+
   /**
    * Completes on the client's thread, with the answer or with a {@link MendlogException} that is
    * not worth retrying.
@@ -97,10 +100,13 @@ final class Call<Q, A> {
     long timeout = retries.timeout() + (isProof ? Config.SIGNING_WAIT : 0);
     var attempt = new Attempt(link, System.nanoTime(), timeout);
     current = attempt;
-    timer = route.after(attempt.timeout, () -> timedOut(attempt));
+    timer = route.after(attempt.timeout / 2, () -> halfWay(attempt));
     if (link.isOpen()) {
       send(attempt);
       return;
+    }
+    if (retries.hasMetSilence()) {
+      route.after(route.attemptTimeout / SLOW_OPEN_DIVISOR, () -> tryNextToo(attempt));
     }
     link.open()
         .whenCompleteAsync(
@@ -112,6 +118,25 @@ final class Call<Q, A> {
               }
             },
             route.loop);
+  }
+
+  /**
+   * Replicas tend to fail a site at a time. So one that is slow to open counts as silent if the
+   * next answers first.
+   */
+  private void tryNextToo(Attempt attempt) {
+    if (current != attempt || attempt.link.isOpen()) {
+      return;
+    }
+    Runnable overtaken =
+        () -> {
+          if (!attempt.link.isOpen()) {
+            failed(attempt, Failure.SILENT);
+          }
+        };
+    route
+        .linkAfter(attempt.link)
+        .ifPresent(next -> next.open().thenRunAsync(overtaken, route.loop));
   }
 
   private CompletableFuture<A> sendTo(Link link) {
@@ -181,23 +206,25 @@ final class Call<Q, A> {
         route.loop);
   }
 
-  private void timedOut(Attempt attempt) {
-    long left = Config.MAX_QUEUED - (System.nanoTime() - attempt.began);
-    if (!isWrite || !attempt.link.isOpen() || left <= 0) {
-      failed(attempt, Failure.SILENT);
+  /** Gives the attempt the second half of its timeout. */
+  private void halfWay(Attempt attempt) {
+    long half = attempt.timeout / 2;
+    long spare = Config.MAX_QUEUED - (System.nanoTime() - attempt.began) - half;
+    timer = route.after(half, () -> failed(attempt, Failure.SILENT));
+    if (!isWrite || spare <= 0) {
       return;
     }
     // The write may only be queued. Stay for as long as that is possible, if the replica says that
-    // it is healthy.
+    // it is healthy. It is asked now, so that a silent one is left at the timeout.
     attempt
         .link
-        .isServing(attempt.timeout)
-        .whenCompleteAsync(
-            (isServing, error) -> {
-              if (error != null || !isServing) {
-                failed(attempt, Failure.SILENT);
-              } else if (current == attempt) {
-                timer = route.after(Math.min(attempt.timeout, left), () -> timedOut(attempt));
+        .open()
+        .thenCompose(ignored -> attempt.link.isServing(half))
+        .thenAcceptAsync(
+            isServing -> {
+              if (isServing && current == attempt) {
+                timer.cancel(false);
+                timer = route.after(Math.min(half, spare), () -> halfWay(attempt));
               }
             },
             route.loop);

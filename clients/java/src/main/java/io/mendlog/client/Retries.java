@@ -50,6 +50,10 @@ final class Retries {
     return failures + overloads > 0;
   }
 
+  boolean hasMetSilence() {
+    return silences > 0;
+  }
+
   /** Why there has been no answer, for an error message. */
   String cause() {
     return explanation != null ? explanation : lastFailure;

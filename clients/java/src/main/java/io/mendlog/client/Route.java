@@ -121,6 +121,14 @@ final class Route {
     moveTo(next, linkTo(next));
   }
 
+  /** A link to the replica after {@code slow}, if that is in use and is not the only one. */
+  synchronized Optional<Link> linkAfter(Link slow) {
+    if (link != slow || isClosed || addresses.size() == 1) {
+      return Optional.empty();
+    }
+    return Optional.of(linkTo((current + 1) % addresses.size()));
+  }
+
   /** A link to another replica, if {@code slow} is in use and the budget allows a hedge. */
   synchronized Optional<Link> chooseRival(Link slow) {
     if (link != slow || isClosed) {

@@ -74,6 +74,9 @@ final class FakeReplica implements AutoCloseable {
   /** The release that its status names. */
   volatile String version = "";
 
+  /** Whether it leaves status calls unanswered. */
+  volatile boolean isSilent;
+
   /** How look-ups of transfers end. */
   volatile Status lookUps = Status.OK;
 
@@ -92,6 +95,9 @@ final class FakeReplica implements AutoCloseable {
         new ReplicaServiceGrpc.ReplicaServiceImplBase() {
           @Override
           public void getStatus(GetStatusRequest request, StreamObserver<GetStatusResponse> reply) {
+            if (isSilent) {
+              return;
+            }
             var answer = GetStatusResponse.newBuilder().setRole(Role.ROLE_BACKUP);
             answer.setVersion(version);
             reply.onNext(answer.build());
