@@ -1,8 +1,11 @@
 //! Scheduling priorities for the threads on a payment's critical path.
 //!
 //! A payment causes about twenty thread wake-ups, and on a busy machine each may wait behind other
-//! work. So these threads lower their nice value if they have permission. In any case they request
-//! a short time slice, which makes Linux (since 6.12) run them sooner after they wake.
+//! work. So these threads lower their nice value if they have permission, and otherwise the background
+//! threads raise theirs. In any case they request a short time slice, which makes Linux (since 6.12) run
+//! them sooner after they wake.
+
+use std::sync::OnceLock;
 
 use rustix::process::{getpid, getpriority_process};
 
@@ -11,7 +14,10 @@ const SHORT_SLICE_NANOS: u64 = 300_000;
 /// How far the nice value of latency-sensitive threads is below that of the process's other
 /// threads.
 const NICE_OFFSET: i32 = 10;
-/// How much higher the nice value of the archive's threads is than that of the process's other
+/// Without permission for that, how much higher the nice value of background threads is. The gap is
+/// smaller, because they then yield to other programs too.
+const UNPRIVILEGED_OFFSET: i32 = 5;
+/// How much higher the nice value of the archive's threads is than that of the other background
 /// threads. The difference is small enough that they still get a quarter of a contended core, so
 /// uploads never starve.
 const ARCHIVE_NICENESS: i32 = 5;
@@ -38,12 +44,22 @@ impl ThreadPriority {
         let Ok(usual) = getpriority_process(Some(getpid())) else {
             return;
         };
-        if self == Self::Background {
-            schedule(usual, 0);
-        } else if self == Self::Archive {
-            schedule(usual + ARCHIVE_NICENESS, 0);
-        } else if !schedule(usual - NICE_OFFSET, SHORT_SLICE_NANOS) {
-            schedule(usual, SHORT_SLICE_NANOS);
+        static MAY_LOWER: OnceLock<bool> = OnceLock::new();
+        let may_lower = *MAY_LOWER.get_or_init(|| schedule(usual - NICE_OFFSET, 0));
+        let (nice, slice_nanos) = self.place(may_lower);
+        schedule(usual + nice, slice_nanos);
+    }
+
+    /// The nice value, relative to the main thread's, and the time slice.
+    fn place(self, may_lower: bool) -> (i32, u64) {
+        let (urgent, background) = match may_lower {
+            true => (-NICE_OFFSET, 0),
+            false => (0, UNPRIVILEGED_OFFSET),
+        };
+        match self {
+            Self::Commit | Self::Live => (urgent, SHORT_SLICE_NANOS),
+            Self::Background => (background, 0),
+            Self::Archive => (background + ARCHIVE_NICENESS, 0),
         }
     }
 }
@@ -63,4 +79,19 @@ fn schedule(nice: i32, slice_nanos: u64) -> bool {
     };
     // SAFETY: the kernel only reads `attributes`, which holds its own size.
     unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) == 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::ThreadPriority::{Archive, Background, Commit};
+
+    #[test]
+    fn commits_outrank_background_work_with_or_without_permission() {
+        for may_lower in [true, false] {
+            let [commit, background, archive] =
+                [Commit, Background, Archive].map(|it| it.place(may_lower).0);
+            assert!(commit < background && background < archive);
+            assert!(may_lower || commit >= 0);
+        }
+    }
 }
