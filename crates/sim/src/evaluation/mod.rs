@@ -85,7 +85,16 @@ impl Experiment {
 
     /// Runs one case, and panics if the cluster behaves wrongly.
     pub fn run(self, case: u64) -> Verdict {
-        judge(match self {
+        judge(self.damaged_cluster(case))
+    }
+
+    /// Whether a case's log ends in an uncommitted block that is intact nowhere.
+    pub fn loses_tail(self, case: u64) -> bool {
+        self.damaged_cluster(case).world.has_lost_tail()
+    }
+
+    fn damaged_cluster(self, case: u64) -> Cluster {
+        match self {
             Self::Patterns {
                 replicas,
                 entries,
@@ -98,7 +107,7 @@ impl Experiment {
             Self::CrashedAndLagging => cases::crashed_and_lagging(case),
             Self::DamagedSnapshots => cases::damaged_snapshots(case),
             Self::FileFaults => cases::file_faults(case),
-        })
+        }
     }
 }
 

@@ -52,10 +52,11 @@ fn a_sample_of_each_random_experiment_recovers() {
     for experiment in Experiment::SAMPLED {
         let verdicts = (0..20).map(|case| (case, experiment.run(case)));
         let others = Vec::from_iter(verdicts.filter(|it| it.1 != Verdict::Recovered));
-        let asking: &[u64] = match experiment {
-            Experiment::CrashedAndLagging => &[0, 1, 2, 6, 7, 19],
-            _ => &[],
-        };
+        let mut asking = Vec::new();
+        if matches!(experiment, Experiment::CrashedAndLagging) {
+            asking.extend((0..20).filter(|&case| experiment.loses_tail(case)));
+            assert!((3..=8).contains(&asking.len()), "{asking:?}");
+        }
         let expected = Vec::from_iter(asking.iter().map(|&case| (case, Verdict::Asked)));
         assert_eq!(others, expected, "{experiment:?}");
     }
