@@ -43,7 +43,7 @@ async fn a_replay_on_a_scratch_disk_gives_the_same_plan_and_leaves_nothing_behin
 #[tokio::test]
 async fn a_plan_that_has_no_room_for_every_refusal_says_where_it_stopped() {
     let (mut cluster, restore) = with_target().await;
-    for _ in 0..30 {
+    for _ in 0..140 {
         let refused = (0..200).map(|_| pay(2, 5).with_attachment(vec![7; 4000]));
         let receipts = cluster.client().submit(refused.collect()).await.unwrap();
         assert!(receipts.all_accepted().is_err());
@@ -53,7 +53,7 @@ async fn a_plan_that_has_no_room_for_every_refusal_says_where_it_stopped() {
     let plan = json_of(cluster.stop([0]), &restore);
 
     let kept = plan["kept_refusals"].as_u64().unwrap();
-    assert!((4000..6000).contains(&kept), "{kept}");
+    assert!((24_000..28_000).contains(&kept), "{kept}");
     let warning = "no room for the refusals after position";
     assert!(plan["warnings"].to_string().contains(warning), "{plan}");
 }
