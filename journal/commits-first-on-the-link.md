@@ -95,6 +95,8 @@ The benchmark's own four threads for followers were 96% busy in a catch-up at 65
 ## What is left
 
 - **Uploads do not yield the link.** A put of 4 MiB keeps about 1 MB queued, which is 8 ms at full size and probably most of the difference between 60 and 125 ms above. Pacing puts would lengthen them, and so change when they overlap.
+- **The start of a catch-up can still overfill a very tight link.** With `--link-mb 22 --feeds-away 4` and 0.6.0's clients, two runs had worst seconds of 467 and 432 ms. In a third the primary lost its quorum a second after the feeds began, and the worst second had 2,572.
+  It was back to normal 7 s later. The uploader's queue was at its limit, so I infer that acks were dropped. The first rate of 16 MB a second is more than that link had to spare, and a link of full size would have room for it. No lower one was tried.
 - **Payments still feel a catch-up.** Its worst second had about twice the usual p99, on a narrow link and also on a wide one with few idle cores.
 - **A replica cannot say where a feed should go.** That needs the peers' spare room in their gossip, and a hint that clients understand.
 - **Groups that are over 33 million entries apart do not join,** and neither do fewer than eight feeds. Each then needs about a core to catch up at this rate.
