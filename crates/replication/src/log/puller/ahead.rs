@@ -24,7 +24,7 @@ const DEPTH: u64 = 4;
 const QUICK: Duration = Duration::from_millis(50);
 /// How late an answer may be, beyond a round trip, while the cluster can spare this backup. Serving it is
 /// background work, and giving up wastes all that is in flight.
-const PATIENCE: Duration = Duration::from_millis(500);
+const PATIENCE: Duration = Duration::from_secs(1);
 
 /// The pulls for blocks that the log has not reached yet.
 #[derive(Default)]

@@ -18,8 +18,12 @@ use crate::rate_limit::RateLimit;
 pub(super) const ANSWER_BLOCKS: u64 = MAX_BATCH_BLOCKS as u64;
 /// A part is what the pace allows in this time.
 const PART_TIME: Duration = Duration::from_millis(8);
-/// How late answers may be, beyond a round trip, before that slows the pulls.
-const SLACK: Duration = Duration::from_millis(100);
+/// How late answers may be, beyond a round trip, before that slows the pulls. Serving is background work,
+/// which a busy machine delays. But on a full link all that is in flight would queue, so a queue on any
+/// link takes this many times its length off the slack.
+const SLACK: Duration = Duration::from_millis(400);
+const LEAST_SLACK: Duration = Duration::from_millis(100);
+const SLACK_PER_QUEUE: u32 = 10;
 /// A neighbour that is behind by what the pace allows in this time is still worth waiting for.
 const NEAR_TIME: Duration = Duration::from_millis(500);
 
@@ -44,7 +48,10 @@ impl Parts {
         if (peers.detector.reachable(cx).iter()).any(|peer| older.contains(peer)) {
             return None;
         }
-        let window = blocks_in(peers.sites.shortest_round_trip(primary) + SLACK)?;
+        let backups = peers.detector.reachable(cx).without(primary);
+        let queue = backups.iter().map(|it| peers.sites.queue(it)).max();
+        let slack = SLACK.saturating_sub(queue.unwrap_or_default() * SLACK_PER_QUEUE);
+        let window = blocks_in(peers.sites.shortest_round_trip(primary) + slack.max(LEAST_SLACK))?;
         Some(Self {
             blocks,
             window: window.min(cx.tuning.max_lag_blocks()).max(blocks),
