@@ -41,7 +41,28 @@ So the fetching replica was slow for its first second, and its neighbour gave up
 
 The signal of a full link matters for state transfer: on links of 45 MB a second the p99 was 60 ms with it, 127 without, and 35 before.
 
+### Real processes
 
+These are single quick profiles on a shared machine. No answer was wrong, and nothing was shed. The usual p99 is that of the seconds before the return, with the site down.
+
+| Run | Build | Usual p99, ms | Each second's p99 during the catch-up | Served after |
+|---|---|--:|---|--:|
+| 150,000 a second, links of 24 MB, a cut of 10 s | Before | 155 | 399, 602, 537, 274, 207, 171, 193 | 10 s |
+| | S770 and S771 fixed | 165 | 177, 204, 211, 262, 328, 279 | 7 s |
+| 450,000, links of 66, a cut of 12 s, twenty cores | The same | 105 | 117, 270, 477, 155, 733, 500, 172, 436, 214 | 14 s |
+| | With the signal of a full link | 97 | 105, 144, 239, 90, 483, 244, 105, 461, 352 | 16 s |
+| | With S772 fixed too | 105 | 129, **261**, 126, 121, 123, 123, 144, 120, 157, **172** | 12 s |
+| 190,000, links of 31, a cut of 10 s | The same, twice | 135; 140 | At worst 197; 272 | 8; 9 s |
+| | With more slack for late answers, twice | 140; 140 | At worst 276; 208 | 8; 8 s |
+
+**The goal for the p99 is missed in single seconds.** At 450,000 two seconds of ten were over 1.5 times the usual. The first came about 2 s after the return in most runs, and was not traced.
+The runs at 190,000 that had 272 and 276 ms had under one idle core. On a machine with none, the p99 was 300 to 500 ms during the catch-up, and often over 200 afterwards.
+
+On such a full machine the fetching also fell to 21 to 26 MB a second, below its floor of 32, probably because answers came later than the 100 ms allowed. At a million a second, the first build had not served after 27 s.
+The slack is now 400 ms while no link has a queue. The next run fetched 23 to 38 MB a second, and served no sooner, so that gain is not shown.
+
+In another such run a new checkpoint appeared halfway, and both replicas dropped their replay for a state transfer. They had not served after 14 s, where replaying took 10.
+The rule compared the log with the checkpoint's size alone, but a transfer fetches the same log as history, and its indexes too. Under a heavy load, about half a minute's absence is now replayed. Only the simulator has run that.
 
 ## The design
 

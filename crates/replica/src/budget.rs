@@ -83,6 +83,13 @@ const CATCH_UP: AimdConfig = AimdConfig {
 const CATCH_UP_GROWTH: f64 = 0.01;
 const CATCH_UP_STEP: f64 = 0.3e6;
 
+/// While the log grows by more bytes a second than this, an absence of up to this long is replayed. A state
+/// transfer would fetch the same log as history and its indexes too, from peers that have little to spare.
+const BUSY_LOG_RATE: f64 = 12e6;
+const REPLAYED_ABSENCE: Duration = Duration::from_secs(30);
+/// What is left of the log's highest growth after a period. The first periods of a cut look idle.
+const GROWTH_MEMORY: f64 = 0.96;
+
 /// How many gossip periods after a start it may take to hear that the cluster is serving.
 const UNHEARD_PERIODS: u32 = 3;
 
@@ -191,6 +198,8 @@ pub(crate) struct Budget {
     applied: Speed,
     committed: Speed,
     served: Speed,
+    /// The most blocks a second by which that log has lately grown. It lasts through a cut.
+    recent_growth: f64,
 }
 
 /// A [`Speed`] is averaged over about this many samples.
@@ -259,6 +268,7 @@ impl Budget {
             applied: Speed::default(),
             committed: Speed::default(),
             served: Speed::default(),
+            recent_growth: 0.0,
         };
         budget.limit_catch_up(cx, None, 0.0);
         budget
@@ -296,6 +306,12 @@ impl Budget {
     /// By how many bytes the log now grows in a second.
     pub fn log_rate(&self) -> f64 {
         self.committed.blocks * BLOCK_SIZE as f64
+    }
+
+    /// How many missed blocks are better replayed than skipped, however small a checkpoint is.
+    pub fn blocks_worth_replaying(&self) -> u64 {
+        let is_busy = self.recent_growth * BLOCK_SIZE as f64 > BUSY_LOG_RATE;
+        u64::from(is_busy) * (self.recent_growth * REPLAYED_ABSENCE.as_secs_f64()) as u64
     }
 
     /// By how many blocks the log now grows in `time`.
@@ -351,6 +367,9 @@ impl Budget {
         let entries = self.applied.observe(cx, period.applied);
         let committed = self.committed.observe(cx, log.heard_commit());
         let served = self.served.observe_gossiped(cx, period.served);
+        if period.served.blocks > 0 {
+            self.recent_growth = self.served.blocks.max(self.recent_growth * GROWTH_MEMORY);
+        }
         let used =
             std::mem::take(&mut self.scans_used).saturating_sub(1) as f64 / MAX_SCAN_JOBS as f64;
         let swept = self.sweeps.take_spent() as f64 / cx.tuning.gossip_period().as_secs_f64();

@@ -191,7 +191,7 @@ pub(crate) struct Situation {
 impl ReloadActions {
     /// Chooses a state transfer for a backup that has fallen behind. It does so if a peer's
     /// checkpoint is so far ahead that fetching it is quicker than pulling the log, or if no peer
-    /// can supply the log (`starved`).
+    /// can supply the log (`starved`). Otherwise it must save more blocks than are `worth_replaying`.
     ///
     /// `is_ours` says whether a peer's log extends this replica's log. Peers in a later view are
     /// not used, since they may have committed entries that this view does not have.
@@ -201,6 +201,7 @@ impl ReloadActions {
         view: View,
         log: &Log,
         starved: bool,
+        worth_replaying: u64,
         is_ours: impl Fn(ReplicaId, &Gossip) -> bool,
     ) -> Option<ReloadAction> {
         let sources = peers
@@ -210,7 +211,11 @@ impl ReloadActions {
             .filter(|(_, gossip)| gossip.view <= view)
             .filter_map(|(_, gossip)| {
                 let offer = gossip.checkpoints[0]?;
-                let worth = if starved { 0 } else { break_even(cx, gossip) };
+                let worth = if starved {
+                    0
+                } else {
+                    break_even(cx, gossip).max(worth_replaying)
+                };
                 (offer.head.blocks > log.head().blocks.saturating_add(worth)).then_some(offer)
             });
         offers

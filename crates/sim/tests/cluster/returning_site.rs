@@ -207,3 +207,20 @@ fn a_backup_that_is_far_behind_leaves_its_turn_at_the_archive_to_the_next() {
     let took = cluster.world.now() - began;
     assert!(took < UPLOAD_PERIOD + millis(200), "{took:?}");
 }
+
+#[test]
+fn a_short_absence_from_a_busy_cluster_is_replayed_although_a_checkpoint_is_small() {
+    let mut setup = three_sites();
+    setup.geometry.segment_blocks = 512;
+    let mut traffic = without_third_site(setup, RATE);
+    traffic.cluster.heal();
+    traffic.run_for(seconds(1));
+    traffic.cluster.partition([E, F]);
+    traffic.run_for(seconds(2));
+    traffic.cluster.heal();
+    until_level(&mut traffic, &[E, F]);
+    traffic.finish();
+
+    let is_transfer = |event: &Event| matches!(event, Event::StateTransferStarted(_));
+    assert!(!traffic.cluster.has_event(is_transfer));
+}

@@ -39,6 +39,7 @@ impl Replication {
             view,
             &self.log,
             starved,
+            support.upkeep.budget().blocks_worth_replaying(),
             is_ours,
         ) {
             Some(reload_action) if self.log.is_idle() => {
