@@ -62,7 +62,8 @@ On such a full machine the fetching also fell to 21 to 26 MB a second, below its
 The slack is now 400 ms while no link has a queue. The next run fetched 23 to 38 MB a second, and served no sooner, so that gain is not shown.
 
 In another such run a new checkpoint appeared halfway, and both replicas dropped their replay for a state transfer. They had not served after 14 s, where replaying took 10.
-The rule compared the log with the checkpoint's size alone, but a transfer fetches the same log as history, and its indexes too. Under a heavy load, about half a minute's absence is now replayed. Only the simulator has run that.
+The rule compared the log with the checkpoint's size alone, but a transfer fetches the same log as history, and its indexes too. Under a heavy load, about half a minute's absence is now replayed. One more run then began no transfer, but had no idle core, fetched about 24 MB a second, and had not served after 14 s either.
+**So a machine with no core to spare still misses both goals,** and the final build has not been run at a million a second.
 
 ## The design
 
