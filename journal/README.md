@@ -220,3 +220,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [restore-order.md](restore-order.md) | Making the ledger enforce the order of a bank's steps after a restore |
 | [undoing-an-opened-restore.md](undoing-an-opened-restore.md) | Knowing that a restore was opened |
 | [what-stays.md](what-stays.md) | The losses that stay, and the promises that 0.6.0 weakened |
+| [a-crowded-replica.md](a-crowded-replica.md) | A crowded replica, and a site that goes silent |
+| [a-site-returns.md](a-site-returns.md) | A site that returns slows nobody |
+| [commits-first-on-the-link.md](commits-first-on-the-link.md) | Commits go first on the link, and feeds catch up |
+| [the-drivers-pace.md](the-drivers-pace.md) | The driver's pace: polling within a site, and pausing between sites |

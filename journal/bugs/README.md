@@ -936,6 +936,7 @@ The tests of 0.6.0 used the numbers from U1 again. A page with such a number has
 | [U38](U38.md) | A payee's bank learned that another bank's account was frozen, and its balance | fixed |
 | [U39](U39.md) | A bank took a hundred times its limit of undated IDs | fixed |
 | [U40](U40.md) | `--json` sent a bank's control codes to the terminal | fixed |
+| [U56](U56.md) | One bank's followers slow another bank's feed tenfold | fixed |
 | [U61](U61.md) | Against a replica of level 3, `hold --firm` logged an ordinary hold | fixed |
 | [U62](U62.md) | Python and Java do not say that a replica's Ed25519 key is why the handshake fails | fixed |
 | [K110](K110.md) | A backup's watermark lags, even at a clean stop | fixed |
@@ -957,6 +958,7 @@ The tests of 0.6.0 used the numbers from U1 again. A page with such a number has
 | [S605](S605.md) | Three tests depended on what fixes had removed | fixed |
 | [S606](S606.md) | An old undo makes the first restore at level 7 stop new payments | open |
 | [S607](S607.md) | A payment is refused for good just as a load becomes possible | fixed |
+| [S608](S608.md) | A test of a restore under load set no marks | fixed |
 | [S610](S610.md) | A paid version 7 ID is said never to have run | fixed |
 | [S611](S611.md) | A transfer that was paid in another chain is called provisional | fixed |
 | [S612](S612.md) | A repeat is given the position of another date's payment | fixed |
@@ -1011,5 +1013,17 @@ The tests of 0.6.0 used the numbers from U1 again. A page with such a number has
 | [S720](S720.md) | `import` would not cancel a line that another sender had claimed | fixed |
 | [S721](S721.md) | The steps after a restore brought back a hold that the other sender had voided | fixed |
 | [S722](S722.md) | One silent bank stopped all the operator's resends | fixed |
-| [S608](S608.md) | A test of a restore under load set no marks | fixed |
+| [S723](S723.md) | The retry of a load is told that its number was used for other contents | fixed |
+| [S724](S724.md) | Flow control misses its bounds on the fastest simulated hardware | open |
+| [S730](S730.md) | A bank on 0.6.0's recipe misses a lost payment if it starts over a week late | open |
 | [S740](S740.md) | `status` took a minimal status for a full one | fixed |
+| [S750](S750.md) | One replica that is short of cores slows every bank | fixed |
+| [S751](S751.md) | A large bank that moves at a fail-over waits for several round trips | fixed |
+| [S752](S752.md) | The Go, Python and Java clients wait out both replicas of a silent site | fixed |
+| [S753](S753.md) | Without a privilege, background work has the priority of commits | fixed |
+| [S760](S760.md) | Feeds that catch up fill a replica's link, and every payment waits for seconds | fixed |
+| [S761](S761.md) | Followers at several places in the log never catch up | fixed |
+| [S770](S770.md) | A site that returns from a cut takes itself for needed, and applies nothing for half a minute | fixed |
+| [S771](S771.md) | A returning site fills the links of the replicas that commit | fixed |
+| [S772](S772.md) | A replica that is far behind takes the turn to upload the log | fixed |
+| [S773](S773.md) | A state transfer keeps its lowest speed on links that cannot carry it | fixed |

@@ -17,8 +17,13 @@ The allowance is at most 18 ms, two round trips and four times the time of apply
 | The small banks' p99, in simulated ms | Allowed | Before | With the first change | With both |
 |---|--:|--:|--:|--:|
 | Seed 39, `Flood` | 140.5 | 149.9 | 118.0 | 118.0 |
-| Seed 30, `Overload` | 96.5 | 108.2 | 104.5, with the first idea below | 88.7 |
+| Seed 30, `Overload` | 96.5 | 108.2 | 104.5, with the first idea below | 85.7 |
 | Seed 32, `Overload` | 66.8 | 61.2, and 67.2 on 860aa09a | Not run | About 53 |
+
+**My own regression.** The disks' threshold is a share of the window, and the shorter allowance raised that share. In seed 0, 27,000 transfers were then sealed at one instant, and the p99 was 50.0 ms where 49.9 is allowed.
+The share now follows the whole allowance, as before. With allowances of 18, 17 and 15 ms that seed has 45.5, 38.2 and 36.2 ms, where 18 and 15 gave 50.0 and 56.9.
+
+The largest scenarios had never been run to their end, and have [misses of their own](S724.md).
 
 **What did not work.**
 

@@ -156,8 +156,10 @@ impl ReplicationWindow {
     pub fn limits(&self, tuning: &Tuning) -> Limits {
         let all = self.whole.size(tuning);
         let usual = all.min(tuning.usual_window_transfers);
+        // Deliveries come in bursts, which overstate the rate the more the shorter the span is.
+        let whole = self.unshortened(WHOLE);
         let enough_for = |span: Duration| {
-            let transfers = all as f64 * span.div_duration_f64(self.duration(WHOLE));
+            let transfers = all as f64 * span.div_duration_f64(whole);
             (usual - usual / 4).max(transfers as usize)
         };
         let at_disk = self.duration(DISK_BACKLOG);
@@ -177,10 +179,16 @@ impl ReplicationWindow {
 
     fn duration(&self, span: Span) -> Duration {
         let useful = LEAST_PROCESSING + self.apply_time * APPLY_TIMES + self.round_trip.get() * 2;
+        let processing = span.processing.min(useful);
+        self.unshortened(Span { processing, ..span })
+    }
+
+    /// A span's length with its whole allowance for processing.
+    fn unshortened(&self, span: Span) -> Duration {
         self.round_trip.get() * span.round_trips
             + self.lateness * span.late_round_trips
             + self.flush_time * span.flushes
-            + span.processing.min(useful)
+            + span.processing
     }
 
     /// Whether the path is between distant sites, and has been seen to carry so much that the longest gaps

@@ -72,6 +72,12 @@ fn small_banks_are_served_promptly_in_an_overload_with_small_requests() {
     Scenario::draw(30).check(Requirement::Overload);
 }
 
+#[test]
+#[should_panic(expected = "the flood kept only")]
+fn known_bug_s724_a_flood_keeps_its_rate_beside_payments_on_wide_disks_with_slow_flushes() {
+    Scenario::draw(44).check(Requirement::Flood);
+}
+
 /// Sends `replica` a request of `transfers` transfers from `bank`, and does not wait for the
 /// answer.
 fn send(cluster: &mut Cluster, replica: u8, bank: u32, transfers: usize) -> CallToken {
