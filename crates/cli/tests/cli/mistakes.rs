@@ -22,15 +22,15 @@ pub fn contents(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
         .collect()
 }
 
-/// Runs `mendlog start` on ports that the cluster does not use.
+/// Runs `mendlog start` on ports that a cluster of up to five replicas does not use.
 fn start(cluster: &Cluster, flags: &str, replicas: usize) -> Ran {
     let peers: Vec<_> = (0..replicas)
-        .map(|replica| cluster.peer_address(50 + replica))
+        .map(|replica| cluster.peer_address(5 + replica))
         .collect();
     cluster.run(&format!(
         "start --peers {} --listen {} {flags}",
         peers.join(","),
-        cluster.address(50)
+        cluster.address(5)
     ))
 }
 
@@ -224,7 +224,7 @@ async fn a_directory_or_a_port_in_use_is_refused() {
         .assert_fails(2, "in use")
         .assert_fails(2, "mendlog scrub");
 
-    let _taken = TcpListener::bind(cluster.address(50)).unwrap();
+    let _taken = TcpListener::bind(cluster.address(5)).unwrap();
     start(
         &cluster,
         "--insecure --data new --cluster test --replica 0",
@@ -232,7 +232,7 @@ async fn a_directory_or_a_port_in_use_is_refused() {
     )
     .assert_fails(1, "give --listen another");
 
-    let both = cluster.address(51);
+    let both = cluster.address(6);
     cluster
         .run(&format!(
             "start --insecure --data new --cluster test --replica 0 --peers {both} --listen {both}"
