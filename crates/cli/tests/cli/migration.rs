@@ -23,9 +23,6 @@ const LEDGERS: [(&str, u8); 9] = [
     ("0.6.0/restored", 6),
 ];
 
-/// Those whose recovery keeps their level. The store of the other has entries that its restore gave up.
-const UNRESTORED_AT_6: [&str; 2] = ["0.6.0/level-6", "0.6.0/raised-to-6"];
-
 const RECOVER: &str = "recover --data 0 1 2 --replica 0,1,2";
 const ARCHIVE: &str = "--archive=file:///proc/self/cwd/store";
 
@@ -149,11 +146,15 @@ fn assert_receipt_is_kept(cluster: &Cluster) {
 
 #[tokio::test]
 async fn recover_migrates_the_directories_of_every_level() {
-    for (name, level) in LEDGERS
-        .into_iter()
-        .filter(|it| !UNRESTORED_AT_6.contains(&it.0))
-    {
+    for (name, level) in LEDGERS {
         let cluster = unpack(name, 3);
+        if level >= 6 {
+            // A recovery that is proven to lose nothing would keep the level.
+            for replica in [1, 2] {
+                fs::remove_dir_all(cluster.data(replica)).unwrap();
+                fs::create_dir(cluster.data(replica)).unwrap();
+            }
+        }
         let plan = cluster.run(&format!("{RECOVER} {ARCHIVE}")).assert_ok();
         let is_marked = plan.contains("an earlier plan has already given this up");
         assert_eq!(is_marked, name == "0.6.0/restored", "{plan}");
@@ -174,7 +175,7 @@ async fn restore_migrates_the_archive_of_every_level() {
 
 #[tokio::test]
 async fn a_recovery_that_loses_nothing_leaves_level_6_open_until_it_is_raised() {
-    for name in UNRESTORED_AT_6 {
+    for (name, _) in LEDGERS.into_iter().filter(|it| it.1 == 6) {
         let mut cluster = unpack(name, 3);
         let plan = carry_out(&cluster, &format!("{RECOVER} {ARCHIVE} --gone 0,1,2"));
         assert_eq!(plan["leaves_closed"], false);
