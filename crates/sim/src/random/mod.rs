@@ -401,19 +401,20 @@ impl Nemesis {
             .flat_map(|block| world.losses(block, core))
             .collect();
         // An uncommitted entry with no intact copy can block a view change, if the replicas cannot
-        // rule out that it was acknowledged. They can rule that out if a quorum of `core`, not
-        // counting empty disks, never wrote such an entry, and must then drop the entries unaided.
+        // rule out that it was acknowledged. They can rule that out if a quorum of `core`, not counting
+        // empty disks or standbys, never wrote such an entry, and must then drop the entries unaided.
         // Restore the entries only if there is no such quorum.
         let sound = core.minus(world.those(|machine| machine.condition.empty));
+        let witnesses = sound.minus(core.minus(world.staying_voters()));
         if doubtful
             .iter()
-            .fold(sound, |rest, loss| rest.minus(loss.holders))
+            .fold(witnesses, |rest, loss| rest.minus(loss.holders))
             .len()
             < world.setup.cold_start_quorum()
         {
             losses.extend(doubtful);
         }
-        if sound.len() < world.setup.cold_start_quorum() {
+        if witnesses.len() < world.setup.cold_start_quorum() {
             for replica in core.minus(sound).iter() {
                 world.put_back_recorded_blocks(replica, core);
             }

@@ -59,6 +59,25 @@ fn rule_20_standbys_make_no_quorum() {
     cluster.start([3]).assert_serves().assert_guarantees_hold();
 }
 
+/// Bug S820.
+#[test]
+fn rule_20_a_standby_cannot_show_that_a_damaged_entry_was_never_acknowledged() {
+    for is_wiped in [false, true] {
+        let mut cluster = with_standbys(Setup::of(6), 1);
+        cluster.assert_converges().crash([6]);
+        let x = cluster.write_uncommitted(0, [1], transfer(1, 2, 100));
+        cluster.crash(0..6).damage([0, 1], x.position).heal();
+        if is_wiped {
+            // Only three voters and the standby are left that never had the entry.
+            cluster.wipe([2]).start(0..7).run_for(seconds(10));
+            cluster.assert_refuses_writes().put_back([0], x.position);
+        } else {
+            cluster.start(0..7);
+        }
+        cluster.assert_serves().assert_guarantees_hold();
+    }
+}
+
 #[test]
 fn standbys_that_hang_or_are_full_hold_nothing_up() {
     let mut cluster = with_standbys(Setup::of(6).tiny(), 6);
