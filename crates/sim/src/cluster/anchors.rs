@@ -43,6 +43,14 @@ impl World {
         records.map(|it| it.name).collect()
     }
 
+    /// Whether the store at `url` is new and still empty, and the log records no store. The replicas
+    /// cannot tell it from the bare mount point of a store that is newer than their disks.
+    fn is_new_first_store(&self, url: &str) -> bool {
+        let mut named = self.buckets.iter().filter(|it| it.name == url);
+        named.any(|it| it.keys("").is_empty() && it.service().has_replaced_foreign)
+            && self.recorded_stores().is_empty()
+    }
+
     /// Whether every other bucket is a sound anchor, and each other store is `recorded` in the log, so that a
     /// cold start needs no plan without this one.
     pub(crate) fn can_spare_anchor(
@@ -118,11 +126,14 @@ impl Cluster {
     }
 
     /// Does what a cold start's wait calls for, if faults explain it. Returns whether that is to drop the
-    /// anchor that it names. Only the first of two stores is ever dropped, since the last is never harmed.
+    /// anchor that it names. Unless it is new, only the first of two stores is dropped, since the last is never harmed.
     pub(super) fn attend_to_anchors(&mut self, wait: &Wait) -> bool {
         let world = &self.world;
         if wait.doubt.contains("has lost its identity") {
             self.identify_stores();
+        }
+        if wait.doubt.contains("is empty") && world.is_new_first_store(&wait.decision.subject) {
+            return true;
         }
         let all = world.buckets.iter().chain(&world.anchor);
         let is_faulty =

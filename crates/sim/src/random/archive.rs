@@ -179,6 +179,7 @@ pub(super) fn heal_buckets(world: &mut World) {
         bucket.heal();
         if bucket.service().foreign_objects.take().is_some() {
             bucket.objects.with_objects(|objects| objects.clear());
+            bucket.service().has_replaced_foreign = true;
         }
     }
 }

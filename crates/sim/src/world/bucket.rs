@@ -88,6 +88,8 @@ pub struct Service {
     /// If the bucket belongs to another ledger, a copy of its objects. The checkers require that
     /// they never change.
     pub foreign_objects: Option<BTreeMap<String, Bytes>>,
+    /// Whether the operator has put an empty bucket in the place of another ledger's.
+    pub has_replaced_foreign: bool,
     /// If set, the bucket's faults end as soon as a replica needs pruned history to recover state
     /// that it has lost. No design could make progress without the archive in that case, so it
     /// would be wrong to fail the run. The flag is cleared when the faults end for this reason.
@@ -129,6 +131,7 @@ impl SimulatedBucket {
             told: Vec::new(),
             is_harmed: false,
             foreign_objects: None,
+            has_replaced_foreign: false,
             heals_when_needed: false,
             diverted: BTreeMap::new(),
             garbled: BTreeSet::new(),
