@@ -1027,3 +1027,7 @@ The tests of 0.6.0 used the numbers from U1 again. A page with such a number has
 | [S771](S771.md) | A returning site fills the links of the replicas that commit | fixed |
 | [S772](S772.md) | A replica that is far behind takes the turn to upload the log | fixed |
 | [S773](S773.md) | A state transfer keeps its lowest speed on links that cannot carry it | fixed |
+| [S820](S820.md) | The simulator counts a standby among the disks that can rule out an acknowledgment | fixed |
+| [S821](S821.md) | The simulated operator never declares a first store new | fixed |
+| [S822](S822.md) | The tests of real processes use up their ports | fixed |
+| [S823](S823.md) | A transfer from before a restore passes the fence if the log's time is ahead of the clocks | fixed |

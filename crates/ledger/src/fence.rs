@@ -161,11 +161,15 @@ impl Restores {
     fn is_new(&self, transfer: &Transfer, now: Timestamp) -> Option<bool> {
         let opened_at = self.fenced_until();
         let date = transfer.name_date()?;
+        // The log's time may be ahead of the clocks, so such a date can be later than `now`.
+        if opened_at.is_some_and(|it| date + ID_DATE_GRAIN <= it) {
+            return Some(false);
+        }
         // Any such date was too far ahead for the old ledger to run the transfer.
         let is_beyond_doubt = opened_at.is_some_and(|it| date > it + MAX_DATE_LEAD);
         // A date that is ahead of the clock may have been as far ahead when it was first sent.
         let is_telling = date <= now + TOLERATED_LEAD || is_beyond_doubt;
-        is_telling.then(|| opened_at.is_some_and(|it| date + ID_DATE_GRAIN > it))
+        is_telling.then_some(opened_at.is_some())
     }
 
     /// Whether `incarnation` is the present one, or only recoveries that gave nothing up have followed it.
@@ -299,6 +303,33 @@ mod tests {
                 assert!(!passes(&restores, it, Some(7), Some((BANK, 8))));
                 assert!(!passes(&restores, it, Some(0), None));
             }
+        }
+    }
+
+    /// Bug S823.
+    #[test]
+    fn a_date_before_the_opening_is_old_although_it_is_ahead_of_the_clocks() {
+        let mut restores = Restores::default();
+        restore(&mut restores, 7, false);
+        let fence = restores.fence.as_mut().unwrap();
+        fence.opened_at = Some(Timestamp((NOW + 100) * SECOND));
+        let mut limits = Limits::default();
+        limits.set(SetLimit {
+            bank: BANK,
+            limit: Limit::Reconciled,
+            value: Some(7),
+        });
+        let id = RequestId {
+            caller: Caller::Bank(BankId(1)),
+            client: ClientId(1),
+            number: 1,
+        };
+        for it in dated(NOW + 50) {
+            let request = Request::new(id, &[Operation::Transfer(it)]).unwrap();
+            let passage =
+                |named| restores.passage(&request, named, &limits, Timestamp(NOW * SECOND));
+            assert_eq!(passage(None), Passage::Fenced);
+            assert_eq!(passage(Some(7)), Passage::Free);
         }
     }
 
