@@ -1,6 +1,6 @@
 # K10: an unmounted store passes for a new one
 
-**Status:** fixed, but for a cluster of one that has no current watermark
+**Status:** fixed, but for a cluster of one, or of `mendlog dev`, that has no current watermark
 
 **Found by** an independent test of the known losses on real processes, by a model.
 
@@ -21,4 +21,4 @@ That is the wait which already followed a plan that cleared the records, and `me
 
 **Cost.** A cluster that is stopped in order to add its first store needs one command for each store. So does one that loses power before it has recorded its first store.
 
-**What is left.** A cluster of one has no other way to add an archive than a cold start, so [it cannot tell the two apart](../what-stays.md#two-histories).
+**What is left.** A cluster of one has no other way to add an archive than a cold start, so [it cannot tell the two apart](../what-stays.md#two-histories). Nor has [`mendlog dev`](S801.md).

@@ -26,7 +26,7 @@ The same report found that such a file was paid again. A program that makes its 
 | Read the debited accounts' statements, as for a name | With no name nothing says from when. A bank's main account has millions of entries in one window |
 | Keep the records for good | Each would use up an undated ID, and every month's rent would need a name |
 
-The sample is the first 16 different payments, which survive additions, and the 16 with the lowest hashes, which survive a change of order.
+The sample was the first 16 different payments, which survive additions, and the 16 with the lowest hashes, which survive a change of order. That missed other edits, so [S800](S800.md) and [S802](S802.md) replaced the comparison of two samples.
 
 **Tests.** `a_file_with_no_name_is_not_paid_again_under_new_ids`, which was the expected failure, `a_file_with_no_name_is_known_although_it_was_edited_but_may_share_a_few_lines`,
 `a_refused_line_is_paid_once_under_a_new_id` and `copies_of_a_file_that_run_at_once_pay_once`.
@@ -38,7 +38,7 @@ The sample is the first 16 different payments, which survive additions, and the 
 
 | The command sees | One history | The other |
 |---|---|---|
-| No name, and lines that were paid before the ID window, or that are under half of the sample | A program made the IDs again | It is next month's rent, or chance |
+| No name, and lines that were paid before the ID window, or that include [too few recorded ones](S800.md) | A program made the IDs again | It is next month's rent, or chance |
 | A line that is identical to one that this name has paid | The file is unchanged | That line was removed, and a new one added |
 
 A ledger below level 6 gets no records, since it cannot name them by their dates. Nor did 0.6.0's command log any.

@@ -1027,6 +1027,12 @@ The tests of 0.6.0 used the numbers from U1 again. A page with such a number has
 | [S771](S771.md) | A returning site fills the links of the replicas that commit | fixed |
 | [S772](S772.md) | A replica that is far behind takes the turn to upload the log | fixed |
 | [S773](S773.md) | A state transfer keeps its lowest speed on links that cannot carry it | fixed |
+| [S800](S800.md) | An edited copy of a file with no name was paid twice | fixed |
+| [S801](S801.md) | `mendlog dev` did not start after a run with `--no-archive` | fixed |
+| [S802](S802.md) | Eight refusals of a line switched off the check for copies | fixed |
+| [S803](S803.md) | An operator's second `anchor drop` erased the first | fixed |
+| [S804](S804.md) | A lost void from a fast clock was not remembered, so its hold came back | fixed |
+| [S805](S805.md) | A recovery from saved surveys missed a fast clock | fixed |
 | [S820](S820.md) | The simulator counts a standby among the disks that can rule out an acknowledgment | fixed |
 | [S821](S821.md) | The simulated operator never declares a first store new | fixed |
 | [S822](S822.md) | The tests of real processes use up their ports | fixed |

@@ -15,5 +15,7 @@ A restore from the earlier incarnation goes ahead without `--bring-back`, and br
 **Test.** `no_token_opens_a_ledger_while_no_store_can_record_that`. It replaces the expected failure, whose opening is now refused.
 Two tests in `crates/cli/tests/cli/opening.rs` gave up a cluster's only store. They now add a second store first, and assert the same things.
 
+A cluster of one cannot add a store while its only one is dead, since its start waits for that. `recover --gone URL` and a start with a new store then opened it, on the real program.
+
 **Cost.** A restored ledger whose stores all fail between its start and its opening stays closed until one answers. The start already waits for every store, so that window is short.
 An undo that is not given the store with the note is the known limit of a restore that lacks a store.

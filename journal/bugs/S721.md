@@ -11,7 +11,7 @@
 **First attempt.** Step 1 of both pages was changed: a hold whose void or expiry was lost is the failure of whichever sender saw that, and it cancels the hold from its feed's copy. That step stays, but a review did not count it as a fix.
 Its author thought that the ledger could do nothing, since it has lost every trace of the hold. But the sender of the void sends that again in step 1, and the void names the hold.
 
-**Fix.** From level 7, the ledger remembers the hold of an old void that finds none open, if the debited bank or the operator sent it. That hold then gets `HOLD_NOT_OPEN` (`lost_voids.rs`). Those two senders could already use up the hold's ID, so they gain no power.
+**Fix.** From level 7, the ledger remembers the hold of an old void that finds none open, if the debited bank or the operator sent it. That hold then gets `HOLD_NOT_OPEN` (`lost_voids.rs`). Those two senders could already use up the hold's ID, so they gain no power. [S804](S804.md) widened what counts as old.
 
 | Rejected | Why |
 |---|---|

@@ -238,6 +238,7 @@ impl LocalCluster {
             &self.ports[replica].http.to_string(),
         ]);
         command.args(self.archive.iter().flat_map(|url| ["--archive", url]));
+        command.arg("--always-starts-cold");
         command.envs(crate::settings::from_file());
         // Remove the configuration file, archive and security settings that the user's environment
         // may have for a real cluster. The replica inherits all other settings.

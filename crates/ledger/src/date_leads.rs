@@ -15,7 +15,7 @@ use crate::{BankId, GaveUp, Transfer};
 /// A date that is no further ahead than this is taken to be right. No restore is so quick.
 pub(crate) const TOLERATED_LEAD: Duration = Duration::from_secs(1);
 /// Beyond any mistake of time zone. A random ID that happens to look dated is almost always further ahead.
-const LONGEST_LEAD: Duration = Duration::from_secs(26 * 3600);
+pub(crate) const LONGEST_LEAD: Duration = Duration::from_secs(26 * 3600);
 /// For how long a lead counts after it was last seen.
 const MEMORY: Duration = Duration::from_secs(7 * 24 * 3600);
 /// How often a steady lead is noted again.

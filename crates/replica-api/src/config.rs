@@ -245,6 +245,9 @@ pub struct Tuning {
     pub is_without_tls: bool,
     /// Whether the operator wants this replica to lead when it can.
     pub is_preferred_primary: bool,
+    /// Whether the replicas are only ever started together, as `mendlog dev` starts them. They then add their first
+    /// store by a cold start, as a lone replica does, and so must take an empty one to be new.
+    pub always_starts_cold: bool,
     /// The limit of unsettled cycles that this replica logs if it is the first primary of a new
     /// ledger. With 0 it logs none.
     pub first_unsettled_cycles: u8,
@@ -290,6 +293,7 @@ impl Default for Tuning {
             prunes_with_one_store: true,
             is_without_tls: false,
             is_preferred_primary: false,
+            always_starts_cold: false,
             first_unsettled_cycles: 0,
             slow_write: Duration::from_millis(500),
             clock_accuracy: 1000,

@@ -185,6 +185,7 @@ impl Setup {
             prunes_with_one_store: true,
             is_without_tls: false,
             is_preferred_primary: false,
+            always_starts_cold: false,
             first_unsettled_cycles: 0,
             slow_write: Duration::MAX,
             // Let replicas assume that their clocks drift by up to one part in 25 (4%), because

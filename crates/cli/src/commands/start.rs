@@ -102,6 +102,9 @@ pub struct Args {
     /// replicas of the site where you want the primary
     #[arg(long, env = "MENDLOG_PREFER_PRIMARY", value_parser = clap::builder::BoolishValueParser::new())]
     prefer_primary: bool,
+    /// Only for `mendlog dev`, which has no rolling restart: take an empty first store to be new
+    #[arg(long, hide = true)]
+    always_starts_cold: bool,
     /// Sign receipts with this Ed25519 key, as made by `openssl genpkey -algorithm ed25519`. Each
     /// replica needs its own [default: a key that the replica makes beside --founding-file, or
     /// with --insecure, in --data]
@@ -429,6 +432,7 @@ impl Args {
                     prunes_with_one_store: self.prune_with_one_store || self.security.insecure,
                     is_without_tls: self.security.insecure,
                     is_preferred_primary: self.prefer_primary,
+                    always_starts_cold: self.always_starts_cold,
                     first_unsettled_cycles: self.first_start.first_unsettled_cycles,
                     ..self.tuning.tuning()?
                 },

@@ -111,6 +111,15 @@ async fn ending_a_starts_wait_needs_two_operators() {
         run_as(&cluster, holder, &drop).assert_fails(3, "two operators");
     }
     run_as(&cluster, BOB, "accept-log 1-1").assert_fails(3, "two operators");
+    // Bug S803: a word about another store does not take back the first, but one about another log does.
+    for decision in [
+        "anchor drop file:///other",
+        "accept-log 2-2",
+        "accept-log 3-3",
+    ] {
+        run_as(&cluster, ALICE, decision).assert_fails(3, "two operators");
+    }
+    run_as(&cluster, BOB, "accept-log 2-2").assert_fails(3, "two operators");
     let ran = run_as(&cluster, BOB, &drop);
     assert!(!ran.stderr.contains("two operators"), "{ran:?}");
 }

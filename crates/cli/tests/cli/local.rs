@@ -195,6 +195,21 @@ fn dev_pays_after_its_directory_has_been_renamed() {
     pay_with_dev(directory.path(), &["--data", "renamed"]);
 }
 
+/// Bug S801.
+#[test]
+fn dev_takes_a_first_store_after_a_run_without_one() {
+    for is_own in [true, false] {
+        let directory = TempDir::new().unwrap();
+        pay_with_dev(directory.path(), &["--replicas", "3", "--no-archive"]);
+        let archive = format!("--archive=file://{}/store", directory.path().display());
+
+        pay_with_dev(
+            directory.path(),
+            &[archive.as_str()][..usize::from(!is_own)],
+        );
+    }
+}
+
 /// Bug S127.
 #[test]
 fn dev_pays_on_the_data_of_0_5_0() {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use mendlog_base::{Level, Position, Timestamp};
 
 use super::EntryContext;
-use crate::date_leads::TOLERATED_LEAD;
+use crate::date_leads::{LONGEST_LEAD, TOLERATED_LEAD};
 use crate::holds::Hold;
 use crate::prepared::Kind;
 use crate::{
@@ -102,11 +102,12 @@ impl Ledger {
             return;
         };
         let named_date = void.created_at().filter(|_| void.named_by_date());
-        let is_old = match void.id.date().or(named_date) {
-            Some(date) => Some(date) <= fence.opened_at,
-            // A linked one begins a cancellation.
-            None => !void.linked && !restores.is_marked(sender, &self.limits, fence.restored_at),
-        };
+        let date = void.id.date().or(named_date);
+        // A fast clock dates an old void after the opening, so until its sender is marked a later date proves little.
+        let is_in_doubt = date <= fence.opened_at.map(|it| it + LONGEST_LEAD)
+            && !restores.is_marked(sender, &self.limits, fence.restored_at);
+        // A linked one begins a cancellation.
+        let is_old = date.is_some() && date <= fence.opened_at || is_in_doubt && !void.linked;
         // Only those who share the hold's ID may use it up.
         let shares_ids = |&it: &BankId| [Caller::Operator, Caller::Bank(it)].contains(&sender);
         if is_old && let Some(bank) = self.bank_of(void.debit).filter(shares_ids) {

@@ -5,14 +5,17 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::io;
 
-use mendlog_base::{Hash, Head};
+use mendlog_base::{Hash, Head, Level};
 use mendlog_ledger::{BankId, Caller, Control, GaveUp};
-use mendlog_store::{BLOCK_SIZE, LogBlock};
+use mendlog_state::Manifest;
+use mendlog_store::{Address, BLOCK_SIZE, LogBlock};
 
-use super::RestoreError;
 use super::plan::is_planned;
+use super::sparse::STRIDE;
 use super::walk::Walk;
+use super::{RestoreError, Survey};
 
 /// How much of the end of the kept log is read: about five minutes at 150,000 entries a second.
 const KEPT_BLOCKS: u64 = (4 << 30) / BLOCK_SIZE as u64;
@@ -37,10 +40,45 @@ impl FastClocks {
                     Caller::Bank(bank) => Some(bank),
                     Caller::Operator => None,
                 };
-                let longest = self.0.entry(bank).or_default();
-                *longest = seconds.max(*longest);
+                self.note(bank, seconds);
             }
         }
+    }
+
+    fn note(&mut self, bank: Option<BankId>, seconds: u32) {
+        let longest = self.0.entry(bank).or_default();
+        *longest = seconds.max(*longest);
+    }
+
+    /// Notes the leads that were saved with a survey.
+    pub fn add_saved(&mut self, survey: &Survey) {
+        for &(bank, seconds) in &survey.saved_leads {
+            self.note(bank.map(BankId), seconds);
+        }
+    }
+
+    /// The leads near the end of a disk's history, unless its checkpoint has them. A saved survey
+    /// leaves those blocks behind, and no store may have them.
+    pub fn in_history(survey: &Survey) -> io::Result<Self> {
+        let mut clocks = Self::default();
+        clocks.add_saved(survey);
+        let Some(checkpoint) = survey.evidence.metadata.checkpoint() else {
+            return Ok(clocks);
+        };
+        let current = survey.evidence.current;
+        let store = current.store(&survey.disk, survey.cluster())?;
+        if Manifest::read_listing(&store, checkpoint).is_ok_and(|it| it.level >= Level::V7) {
+            return Ok(clocks);
+        }
+        let end = checkpoint.head.blocks;
+        for first in (end.saturating_sub(KEPT_BLOCKS)..end).step_by(STRIDE as usize) {
+            let found = store.survey(Address::Log(first), STRIDE.min(end - first) as usize);
+            let intact = found.into_iter().flatten();
+            let own = intact.filter(|it| it.ledger() == current.ledger);
+            own.filter_map(LogBlock::parse)
+                .for_each(|it| clocks.add(&it));
+        }
+        Ok(clocks)
     }
 
     /// Notes the leads near the end of the log that ends at `end`.

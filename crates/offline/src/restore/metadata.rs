@@ -84,10 +84,14 @@ impl Metadata {
         Ok(store)
     }
 
+    /// The disk's newest checkpoint.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        self.found_checkpoint.or(self.state.critical.checkpoint)
+    }
+
     /// How many log blocks the disk's checkpoint covers.
     pub fn history_end(&self) -> u64 {
-        let checkpoint = self.found_checkpoint.or(self.state.critical.checkpoint);
-        checkpoint.map_or(0, |it| it.head.blocks)
+        self.checkpoint().map_or(0, |it| it.head.blocks)
     }
 
     /// The replica that `member` took itself to be. One that had not learnt that has no notes by it.

@@ -122,6 +122,7 @@ impl Plan {
             clocks = FastClocks::default();
         } else if base_level < Level::V7 && !settings.is_rehearsal {
             clocks.add_kept(walk, plan.chain.end())?;
+            (pool.disks.iter()).for_each(|it| clocks.add_saved(&it.survey));
         }
         let (refused, shortfall) = match settings.forgets_refusals {
             true => (Vec::new(), None),

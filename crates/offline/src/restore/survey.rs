@@ -36,6 +36,8 @@ pub struct Survey {
     pub(super) disk: Arc<dyn Disk>,
     /// The random number that was saved with it, if it was read from a file.
     pub(super) salt: Option<u64>,
+    /// The [leads](super::fast_clocks) that were saved with it, as bank numbers and seconds.
+    pub(super) saved_leads: Vec<(Option<u32>, u32)>,
 }
 
 /// What a disk's superblock, notes and log show.
@@ -153,6 +155,7 @@ impl Survey {
             evidence,
             disk,
             salt: None,
+            saved_leads: Vec::new(),
         })
     }
 

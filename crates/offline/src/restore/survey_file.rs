@@ -10,6 +10,7 @@ use mendlog_base::{Hash, ReplicaId};
 use mendlog_datadir::note;
 use mendlog_store::{Address, BLOCK_SIZE, Disk, FORMAT_VERSION, FileName, NoteKind, TableKind};
 
+use super::fast_clocks::FastClocks;
 use super::sparse::{Blocks, STRIDE, add, read_file};
 use super::survey::Evidence;
 use super::{Survey, SurveyError};
@@ -20,6 +21,7 @@ const MAGIC: &[u8] = b"mendlog survey with blocks\n";
 /// How many of the newest segment indexes are saved. They show whether a lagging disk's log is kept.
 const SAVED_INDEXES: usize = 16;
 
+/// The body of a survey file. If the disk's history shows fast clocks, their leads follow it.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct SurveyFile {
     salt: u64,
@@ -78,12 +80,16 @@ impl Survey {
             }
         }
         let evidence = self.evidence.clone();
-        let body = borsh::to_vec(&SurveyFile {
+        let mut body = borsh::to_vec(&SurveyFile {
             salt,
             evidence,
             files,
             overflow,
         })?;
+        let leads = FastClocks::in_history(self)?.leads();
+        if !leads.is_empty() {
+            borsh::to_writer(&mut body, &leads)?;
+        }
         Ok([MAGIC, &[FORMAT_VERSION], &Hash::of(&body).0, &body].concat())
     }
 
@@ -92,13 +98,17 @@ impl Survey {
         let parse = || {
             let rest = bytes.strip_prefix(MAGIC)?.strip_prefix(&[FORMAT_VERSION])?;
             let (&hash, body) = rest.split_first_chunk()?;
-            let body = Some(body).filter(|it| Hash(hash) == Hash::of(it))?;
+            let mut body = Some(body).filter(|it| Hash(hash) == Hash::of(it))?;
             let SurveyFile {
                 salt,
                 evidence,
                 files,
                 overflow,
-            } = borsh::from_slice(body).ok()?;
+            } = SurveyFile::deserialize(&mut body).ok()?;
+            let saved_leads = match body {
+                [] => Vec::new(),
+                leads => borsh::from_slice(leads).ok()?,
+            };
             let named = files
                 .into_iter()
                 .map(|(name, blocks)| Some((name.parse().ok()?, blocks)));
@@ -115,6 +125,7 @@ impl Survey {
                 evidence,
                 disk: Arc::new(Excerpt { files, overflow }),
                 salt: Some(salt),
+                saved_leads,
             })
         };
         parse().ok_or(SurveyError::Malformed)

@@ -14,7 +14,10 @@ use crate::{Decision, WaitKind};
 /// How long one operator's word waits for another's.
 const LIFE: Duration = Duration::from_secs(3600);
 
-/// The last decision that each operator has sent.
+/// How many decisions are remembered in all. The oldest gives way.
+const MAX_REMEMBERED: usize = 64;
+
+/// The decisions that operators have sent, oldest first.
 #[derive(Default)]
 pub(super) struct Seconding(Vec<(Name, Decision, Instant)>);
 
@@ -36,8 +39,16 @@ impl Seconding {
         let Holder::Operator(Some(name)) = sender.holder else {
             return false;
         };
-        self.0.retain(|it| it.0 != name && now - it.2 < LIFE);
+        // A start may wait for several stores, but it has one log, so a second choice replaces the first.
+        let is_replaced = |earlier: &Decision| {
+            earlier == decision || earlier.kind == WaitKind::Log && decision.kind == WaitKind::Log
+        };
+        self.0
+            .retain(|it| now - it.2 < LIFE && !(it.0 == name && is_replaced(&it.1)));
         let is_seconded = self.0.iter().any(|it| it.1 == *decision);
+        if self.0.len() == MAX_REMEMBERED {
+            self.0.remove(0);
+        }
         self.0.push((name, decision.clone(), now));
         is_seconded
     }

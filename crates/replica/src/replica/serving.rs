@@ -246,9 +246,10 @@ impl Replica {
         let set = self.state_at_start()?.stores();
         let required = set.required().filter(|_| self.start_to_check().is_some());
         // A plan clears the records, and the stores that they named may still hold payments. So may any
-        // store if the disks are older than the archive. But a lone replica adds its first by such a start.
+        // store if the disks are older than the archive. But without a rolling restart, the first is added by such a start.
+        let has_rolling_restart = !self.cx.peers().is_empty() && !self.cx.tuning.always_starts_cold;
         let may_lack_records = set.records().is_empty()
-            && (set.revision() > 0 || !self.cx.peers().is_empty())
+            && (set.revision() > 0 || has_rolling_restart)
             && !self.state_at_start()?.stats().closed;
         Some(Recorded {
             stores: required

@@ -7,7 +7,7 @@ use mendlog_ledger::{
     Account, BankId, Caller, ClientId, Control, Operation, Outcome, Reason, Request, RequestId,
     Step, Transfer, TransferId, TransferKind,
 };
-use mendlog_offline::restore::{Settings, Target};
+use mendlog_offline::restore::{Settings, Survey, Target};
 use mendlog_replica::{Call, Rejection, Reply};
 use mendlog_sim::{Cluster, Image, account, hold, mark, named_operator, seconds, transfer};
 
@@ -439,6 +439,7 @@ fn a_lost_hold_is_refused_once_its_bank_or_the_operator_has_sent_its_void_again(
         restore(cluster.assert_archived(), &to(Target::Position(kept)), &[]);
 
         assert_eq!(send(&mut cluster, voider, &[voiding]), not_open);
+        mark_itself(&mut cluster, voider);
         let new_void = void(&mut cluster, other);
         assert_eq!(send(&mut cluster, voider, &[new_void]), not_open);
 
@@ -474,4 +475,49 @@ fn known_bug_s730_a_bank_on_the_old_procedure_learns_of_a_lost_payment_however_l
         |days: u64| restores.last_kept_unreconciled(None, opened_at + seconds(days * 86_400));
     assert_eq!(after(6), Some(kept));
     assert_eq!(after(8), Some(kept), "a lost payment seems to stand");
+}
+
+/// Bug S804. The ledger knows nothing of this clock, since a void shows no lead.
+#[test]
+fn a_lost_hold_is_refused_although_a_fast_clock_dated_its_void_after_the_opening() {
+    for delay in [0, 30] {
+        let mut cluster = two_banks();
+        let kept = cluster.commit(transfer(1, 2, 1)).position;
+        let lost = dated(&mut cluster, hold(1, 20, 5, 600));
+        let voiding = void(&mut cluster, lost);
+        let voiding = ahead(&mut cluster, voiding, seconds(20));
+        assert_eq!(send(&mut cluster, OPERATOR, &[lost]), PAID);
+        assert_eq!(send(&mut cluster, PAYER, &[voiding]), PAID);
+        restore(cluster.assert_archived(), &to(Target::Position(kept)), &[]);
+
+        let not_open = Ok(Outcome::HoldNotOpen);
+        cluster.run_for(seconds(delay));
+        assert_eq!(send(&mut cluster, PAYER, &[voiding]), not_open);
+        mark_itself(&mut cluster, PAYER);
+        mark_itself(&mut cluster, OPERATOR);
+        assert_eq!(send(&mut cluster, OPERATOR, &[lost]), not_open);
+        cluster.assert_guarantees_hold();
+    }
+}
+
+/// Bug S805.
+#[test]
+fn a_saved_survey_tells_of_a_fast_clock_in_blocks_that_it_does_not_carry() {
+    let mut cluster = before_the_raise(mendlog_sim::Setup::of(6));
+    cluster.world.stops_at_fence = true;
+    let earlier = ahead(&mut cluster, transfer(1, 2, 5), seconds(600));
+    assert_eq!(send(&mut cluster, PAYER, &[earlier]), PAID);
+    cluster.commit_blocks(600).assert_converges();
+    let queued = ahead(&mut cluster, transfer(1, 2, 5), seconds(20));
+    cluster.stop(ALL).wipe([C, D, E, F]);
+
+    let mut sources = cluster.recovery_sources(ALL).unwrap();
+    for survey in &mut sources.surveys {
+        *survey = Survey::decode(&survey.encode(1).unwrap()).unwrap();
+    }
+    let plan = cluster.recover_from(&sources, None);
+    assert!(plan.report().leaves_closed);
+    cluster.start(ALL).assert_converges().run_for(seconds(20));
+    assert_eq!(send(&mut cluster, PAYER, &[queued]), Err(PAYER));
+    cluster.assert_guarantees_hold();
 }

@@ -82,11 +82,14 @@ pub fn claim_on_line(line: &Transfer) -> Transfer {
     claim(&Transfer { id, ..line.clone() })
 }
 
-/// Says, by its hold, that a file with no name gives the ID `line` to a line with these `contents`. See
-/// [`copies`](super::copies).
-pub fn of_contents(contents: blake3::Hash, slot: u64, line: Uuid) -> Transfer {
+/// Says, by its hold, that a file with no name gives the ID `line` to a line with these `contents`. Its amount is
+/// how many different `payments` the file has. See [`copies`](super::copies).
+pub fn of_contents(contents: blake3::Hash, slot: usize, line: Uuid, payments: usize) -> Transfer {
     let id = marker(&format!("contents {slot},{contents}")).id;
-    refused_void(line, "claim of mendlog import").with_id(id)
+    Transfer {
+        amount: payments as u64,
+        ..refused_void(line, "claim of mendlog import").with_id(id)
+    }
 }
 
 /// Says that its sender is about to run this `version` of a file. See [`turns`](super::turns).

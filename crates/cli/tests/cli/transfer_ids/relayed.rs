@@ -316,6 +316,58 @@ async fn a_refused_line_is_paid_once_under_a_new_id() {
     assert_eq!(balance(&cluster, 2).await, 1);
 }
 
+/// Bug S800.
+#[tokio::test]
+async fn any_long_part_of_a_file_with_no_name_is_known_wherever_lines_are_added() {
+    let cluster = at_level(7).await;
+    import(&cluster, "bank-1", "", &invoices(0..200)).assert_ok();
+    import(&cluster, "bank-1", "", &invoices(500..503)).assert_ok();
+    let edited = [
+        invoices((1000..1020).chain(0..200)),
+        invoices((1000..6000).chain(0..200)),
+        invoices(100..200),
+        invoices(60..90),
+        invoices((1000..1020).chain(500..503)),
+    ];
+    for file in edited {
+        for sender in ["bank-1", "operator"] {
+            import(&cluster, sender, "", &file).assert_fails(2, "a new --name");
+        }
+    }
+    import(&cluster, "bank-1", "", &invoices(1000..1020)).assert_ok();
+    assert_eq!(balance(&cluster, 2).await, 223);
+}
+
+#[tokio::test]
+async fn the_refused_lines_of_a_long_file_can_be_paid_under_new_ids() {
+    let cluster = at_level(7).await;
+    let file = |numbers| invoices(numbers).replace(",1,2,1,Invoice 1", ",1,77,1,Invoice 1");
+    import(&cluster, "bank-1", "", &file(100..500)).assert_fails(7, "");
+    run_as(
+        &cluster,
+        "operator",
+        "account create 77 --bank 2 --currency GBP",
+    )
+    .assert_ok();
+    import(&cluster, "bank-1", "", &file(100..500)).assert_fails(2, "a new --name");
+    import(&cluster, "bank-1", "", &file(100..200)).assert_ok();
+    assert_eq!(balance(&cluster, 77).await, 100);
+}
+
+/// Bug S802.
+#[tokio::test]
+async fn a_line_that_was_refused_many_times_is_still_paid_once() {
+    let cluster = at_level(7).await;
+    run_as(&cluster, "operator", "account freeze 1").assert_ok();
+    for _ in 0..65 {
+        import(&cluster, "bank-1", "", &invoices([88])).assert_fails(3, "frozen");
+    }
+    run_as(&cluster, "operator", "account unfreeze 1").assert_ok();
+    import(&cluster, "bank-1", "", &invoices([88])).assert_ok();
+    import(&cluster, "bank-1", "", &invoices([88])).assert_fails(2, "was accepted");
+    assert_eq!(balance(&cluster, 2).await, 1);
+}
+
 #[tokio::test]
 async fn copies_of_a_file_that_run_at_once_pay_once() {
     let cluster = at_level(7).await;

@@ -326,8 +326,9 @@ impl Money {
         };
         let mark = self.setting(bank_of(caller), Limit::Reconciled);
         let is_old = match date_in(void.id).or(void.created_at.filter(|_| void.named_by_date)) {
-            Some(date) => date <= opened_at,
-            None => !void.linked && !mark.is_some_and(|it| self.since_loss.contains(&it)),
+            Some(date) if date <= opened_at => true,
+            Some(date) if date > opened_at + std::time::Duration::from_secs(26 * 3600) => false,
+            _ => !void.linked && !mark.is_some_and(|it| self.since_loss.contains(&it)),
         };
         let debit = self.accounts[&void.debit];
         if is_old && owns(caller, debit) {
