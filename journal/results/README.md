@@ -6,6 +6,7 @@ summarizes the latest. The reviewers on these pages were models.
 
 | Date | Page | Covers |
 |---|---|---|
+| 2027-01-10 | [Separate machines, after the work on slack](2027-01-10-separate-machines-after-the-slack-work.md) | A site down, a silent loss and a crowded backup beside 0.6.0; a stalled disk, and a collapse on one narrow path |
 | 2027-01-10 | [The second tests of level 7](2027-01-10-second-tests-of-level-7.md) | An attempt to break the later fixes of wrong answers, with six finds |
 | 2027-01-10 | [Tests that changed with the work on slack](2027-01-10-review-of-tests-changed-with-the-slack-work.md) | Seven that are looser, and how to restore each, by reading |
 | 2027-01-10 | [The first tests of level 7](2027-01-10-first-tests-of-level-7.md) | Six independent tests, the outside scripts, fresh seeds and the upgrade from 0.6.0 |
