@@ -121,7 +121,7 @@ Ten of A2's seconds were above 127 ms, and 22 of 0.6.0's.
 |---|---|--:|--:|
 | C1 | 6,324; 12,255; 21,234; and rising | Shed | Shed for 25 s, and about 160 from 35 s |
 | C2 | 1,090; 881; 537; 481; 467; 181 | 200 | 197 |
-| 0.6.0, in that layout | 2,245; 3,310; 3,424; and over 1,200 for five more | 174 | 283, and over 1,300 for the last 16 s |
+| 0.6.0, in that layout | 2,245; 3,310; 3,424; and over 1,200 for six more | 174 | 283, and over 1,300 for the last 16 s |
 | C3 | 750; 424; 111 | 101 | 102 |
 | 0.6.0, in that layout | 991; 705; 131 | 126 | 113 |
 
