@@ -28,6 +28,7 @@ pub struct Load {
 struct Progress {
     acknowledged: AtomicUsize,
     ending: AtomicBool,
+    is_marked: AtomicBool,
 }
 
 /// Opens accounts 1 to 13, each with a large overdraft.
@@ -69,6 +70,11 @@ impl Load {
             _ => Ok(()),
         })
         .await;
+    }
+
+    /// Says that the senders have been marked after a restore, so that no later attempt may have to wait.
+    pub fn note_marks(&self) {
+        self.progress.is_marked.store(true, Relaxed);
     }
 
     /// Stops the load. Asserts that the transfers in the log are exactly the acknowledged payments,
@@ -124,6 +130,35 @@ pub async fn assert_restarts_in_turn(cluster: &mut Cluster) {
     load.assert_nothing_lost(cluster).await;
 }
 
+/// Returns the position of the first transfer. A payer whose transfers were never refused sends them again
+/// after a restore: it names the incarnation, and waits for the marks.
+async fn submit_past_the_fence(
+    client: &Client,
+    transfers: &[Transfer],
+    progress: &Progress,
+) -> u64 {
+    let mut sender = client.clone();
+    let mut is_named = false;
+    loop {
+        let was_marked = progress.is_marked.load(Relaxed);
+        let refusal = match sender.submit(transfers.to_vec()).await {
+            Ok(receipts) => return receipts.first_position,
+            Err(error) => error.to_string(),
+        };
+        let must_name = !is_named && refusal.contains("naming the incarnation");
+        let must_wait = !was_marked && refusal.contains("a transfer must wait until");
+        assert!(must_name || must_wait, "{refusal}");
+        let incarnation = client.incarnation().await.unwrap();
+        assert_ne!(incarnation, 0, "fenced with no restore: {refusal}");
+        if must_name {
+            sender = client.in_incarnation(incarnation);
+            is_named = true;
+        } else {
+            tokio::time::sleep(Duration::from_millis(25)).await;
+        }
+    }
+}
+
 async fn pay(client: Client, payer: u64, progress: Arc<Progress>) -> Paid {
     let mut paid = Paid::new();
     while !progress.ending.load(Relaxed) {
@@ -132,17 +167,7 @@ async fn pay(client: Client, payer: u64, progress: Arc<Progress>) -> Paid {
         let transfers: Vec<_> = (1..=count)
             .map(|n| Transfer::new(AccountId(payer), SHOP, payer * n))
             .collect();
-        let first = match client.submit(transfers.clone()).await {
-            // A payer whose transfers were never refused sends them again, past a restore's fence.
-            Err(fenced) if fenced.to_string().contains("naming the incarnation") => {
-                let incarnation = client.incarnation().await.unwrap();
-                assert_ne!(incarnation, 0, "fenced with no restore: {fenced}");
-                let again = client.in_incarnation(incarnation);
-                again.submit(transfers.clone()).await
-            }
-            answer => answer,
-        };
-        let first = first.unwrap().first_position;
+        let first = submit_past_the_fence(&client, &transfers, &progress).await;
         assert!(
             paid.last_key_value().is_none_or(|(&last, _)| last < first),
             "the log went backward"
