@@ -6,6 +6,7 @@ summarizes the latest. The reviewers on these pages were models.
 
 | Date | Page | Covers |
 |---|---|---|
+| 2027-01-10 | [Seeds after the work on slack](2027-01-10-seeds-after-the-slack-work.md) | 3,600 fresh seeds, one bug in a restore's fence, and the newest planted bugs |
 | 2027-01-10 | [Separate machines, after the work on slack](2027-01-10-separate-machines-after-the-slack-work.md) | A site down, a silent loss and a crowded backup beside 0.6.0; a stalled disk, and a collapse on one narrow path |
 | 2027-01-10 | [The second tests of level 7](2027-01-10-second-tests-of-level-7.md) | An attempt to break the later fixes of wrong answers, with six finds |
 | 2027-01-10 | [Tests that changed with the work on slack](2027-01-10-review-of-tests-changed-with-the-slack-work.md) | Seven that are looser, and how to restore each, by reading |
