@@ -1033,6 +1033,7 @@ The tests of 0.6.0 used the numbers from U1 again. A page with such a number has
 | [S803](S803.md) | An operator's second `anchor drop` erased the first | fixed |
 | [S804](S804.md) | A lost void from a fast clock was not remembered, so its hold came back | fixed |
 | [S805](S805.md) | A recovery from saved surveys missed a fast clock | fixed |
+| [S806](S806.md) | A bank's use of an ID hid the operator's payment from a repeat that had lost its date | fixed |
 | [S820](S820.md) | The simulator counts a standby among the disks that can rule out an acknowledgment | fixed |
 | [S821](S821.md) | The simulated operator never declares a first store new | fixed |
 | [S822](S822.md) | The tests of real processes use up their ports | fixed |

@@ -22,6 +22,6 @@ Looking up every line would have stopped a new file of a long one's refused line
 
 **Tests.** `any_long_part_of_a_file_with_no_name_is_known_wherever_lines_are_added`, `the_refused_lines_of_a_long_file_can_be_paid_under_new_ids`.
 
-**Cost.** Two more look-ups for each line of a large file with no name, and four with TLS. This was not timed. More honest files need a name: those that share about an eighth of a recent file's lines, or half of a short one's.
+**Cost.** Two more look-ups for each line of a large file with no name, and four with TLS. An import of 50,000 lines with TLS took 2.2 and 2.3 s, against 1.5 and 1.6 s before, with test builds on a busy machine. More honest files need a name: those that share about an eighth of a recent file's lines, or half of a short one's.
 
 **What stays.** A new file that has only a few of a long file's lines, under new IDs, usually has too few recorded ones. The manual says to give a name if a program may make its IDs again.

@@ -27,7 +27,8 @@ Other edits of S800's file of 200 lines were tried too:
 | 20 new lines at the bottom | 0 of 10 |
 
 After the fixes, their author ran each script and its control once, and all passed. S800's then paid 0 of 10 files twice with lines added at the top, and 0 of 10 with the first half removed.
-No independent test has tried to break these six fixes.
+Of 100 fresh seeds with the fixes, one failed, and it did without them too: [S806](../bugs/S806.md), which is now fixed.
+No independent test has tried to break these seven fixes.
 
 ## What held
 

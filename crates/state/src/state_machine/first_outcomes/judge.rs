@@ -25,6 +25,17 @@ impl Use {
         !matches!(self.outcome, Outcome::TooOld | Outcome::DuplicateId)
     }
 
+    /// Whether `holder`, the last entry that took the ID, shows that the ledger had forgotten this use. A bank's entry
+    /// does not show that of the operator's payment at or before `unshared_through`, which may not have taken its ID.
+    fn has_yielded_to(&self, holder: Option<Use>, unshared_through: Position) -> bool {
+        let is_operators = |it: &Use| it.sender == Some(Caller::Operator);
+        let is_unshared = is_operators(self) && self.position <= unshared_through;
+        holder.is_some_and(|holder| {
+            let may_stand_beside = is_unshared && self.is_payment() && !is_operators(&holder);
+            self.position < holder.position && !may_stand_beside
+        })
+    }
+
     /// Whether it has paid the transfer that is asked about, perhaps in another chain.
     pub fn is_payment(&self) -> bool {
         self.is_same && self.outcome == Outcome::Accepted
@@ -153,7 +164,7 @@ impl Asked<'_> {
 
     /// Drops the uses that must not decide the answer. How many of those a search meets depends on where the ID
     /// window is, and a retry must get the same answer.
-    pub fn drop_superseded(&mut self) {
+    pub fn drop_superseded(&mut self, unshared_through: Position) {
         // What the operator sent for another bank matters only if nothing else explains the refusal.
         let is_logged = self.outcome.is_some();
         let is_owners = |it: &Use| {
@@ -170,17 +181,21 @@ impl Asked<'_> {
         let has_own_attempt = uses.iter().any(|it| is_own_attempt(it) && has_name(it));
         // The ledger had forgotten every other name before this entry could take the ID.
         let holder = uses.iter().rfind(|it| it.is_decided() && is_logged);
-        let holder = holder.map(|it| it.position);
-        let counts = |it: &Use| has_name(it) || !has_own_attempt && Some(it.position) >= holder;
+        let holder = holder.copied();
+        let counts = |it: &Use| {
+            has_name(it) || !has_own_attempt && !it.has_yielded_to(holder, unshared_through)
+        };
         self.uses = uses.into_iter().filter(counts).collect();
     }
 
     /// Drops the uses under other names from before the last entry that took the ID.
-    pub fn drop_before_holder(&mut self) {
+    pub fn drop_before_holder(&mut self, unshared_through: Position) {
         let mut uses = std::mem::take(&mut self.uses);
         let holder = uses.iter().rfind(|it| it.outcome != Outcome::DuplicateId);
-        let holder = holder.map(|it| it.position);
-        uses.retain(|it| self.has_name_of(&it.transfer) || Some(it.position) >= holder);
+        let holder = holder.copied();
+        uses.retain(|it| {
+            self.has_name_of(&it.transfer) || !it.has_yielded_to(holder, unshared_through)
+        });
         self.uses = uses;
     }
 

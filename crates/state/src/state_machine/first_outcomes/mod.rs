@@ -27,6 +27,7 @@ impl StateMachine {
     ) -> Result<(Position, Found), Damage> {
         let position = self.position();
         let mut asked = self.asked_by(caller, question, position)?;
+        let (_, unshared_through) = self.with_ledger(|it| it.unshared_through());
         let mut search = Search {
             state_machine: self,
             caller,
@@ -42,7 +43,9 @@ impl StateMachine {
                 let (unverifiable, others) = wanted.partition(is_unverifiable);
                 search.find_all(Doubt::UntilOwnerIsFound, others)?;
                 search.find_all(Doubt::OnlyIfInUse, unverifiable)?;
-                asked.iter_mut().for_each(Asked::drop_superseded);
+                asked
+                    .iter_mut()
+                    .for_each(|it| it.drop_superseded(unshared_through));
                 let uses = chains(&asked).flat_map(judge::logged).enumerate();
                 let explained = uses.zip(outcomes);
                 let explained = explained.filter(|it| first_use::is_repeat(*it.1));
@@ -56,7 +59,9 @@ impl StateMachine {
                 search.since = since;
                 let doubt = Doubt::UntilPaid { trusts_dates };
                 search.find_all(doubt, asked.iter_mut().collect())?;
-                asked.iter_mut().for_each(Asked::drop_superseded);
+                asked
+                    .iter_mut()
+                    .for_each(|it| it.drop_superseded(unshared_through));
                 let uses = chains(&asked).flat_map(judge::unsent).enumerate();
                 uses.filter_map(|(nth, it)| Some((nth, it?))).collect()
             }

@@ -376,7 +376,10 @@ impl Search<'_> {
             let start = before(end, step).max(*times.start());
             self.find_during(sender, &mut orphans, start..=end, bears_on)?;
             // How much else a step finds depends on where the ID window is now.
-            orphans.iter_mut().for_each(|it| it.drop_before_holder());
+            let (_, unshared_through) = self.state_machine.with_ledger(|it| it.unshared_through());
+            orphans
+                .iter_mut()
+                .for_each(|it| it.drop_before_holder(unshared_through));
             if start == *times.start() {
                 return Ok(());
             }

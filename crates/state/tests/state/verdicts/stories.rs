@@ -360,6 +360,30 @@ fn a_banks_own_use_of_an_id_does_not_hide_the_operators_unshared_payment() {
     });
 }
 
+/// Bug S806.
+#[test]
+fn a_banks_own_use_of_an_id_does_not_hide_the_operators_unshared_payment_that_lost_its_date() {
+    at_level(Level::NEWEST, |round| {
+        let undated = transfer(1, 1, 3);
+        let named = round.named_now(undated);
+        let id = round.request(OPERATOR, &[named]).id();
+        let without_tls = Request::new(id, &[Operation::Transfer(named)]).unwrap();
+        let outcomes = run(round.archived, Duration::from_millis(1), without_tls);
+        assert_eq!(outcomes, [Accepted]);
+        let paid = round.archived.rig.head().position;
+        let (hold, reason) = (TransferId(2), Reason::NONE);
+        let kind = TransferKind::Void { hold, reason };
+        let void = round.named_now(Transfer { kind, ..undated });
+        round.send(PAYER, void, HoldNotOpen);
+
+        let request = round.request(OPERATOR, &[undated]);
+        let first = round.archived.rig.head().position + 1;
+        let outcomes = run(round.archived, Duration::from_millis(1), request.clone());
+        let told = round.ask(&request, &Stage::Logged(first, outcomes));
+        assert_eq!(told, [Some(Same(paid, Accepted))], "the payment is hidden");
+    });
+}
+
 /// Bug S610.
 #[test]
 fn a_date_is_no_part_of_the_name_of_a_version_7_id() {
