@@ -57,3 +57,16 @@ Three independent scripts were copied and changed. The libraries that they impor
 | K10: an unmounted store | Stricter, since it also removes the watermarks. It does not assert that it found any. Like the original, it passes on any refusal, even in its control |
 
 A fourth script is new, and checks the way out of S691 on six replicas.
+
+## From 7ec4a494 to e9d5f6ca
+
+The same model read these later. None of them changes the findings above.
+
+| Change | Verdict |
+|---|---|
+| The simulator counts no standby among the witnesses ([S820](../bugs/S820.md)) | It demands service in fewer cases, rightly for standbys, and a scripted test now has both sides of that rule. It also leaves out a voter that someone has asked to replace, so a needless wait that depends on such a voter passes. To restore that, count the voters that still have their seats |
+| The simulated operator declares a first store new ([S821](../bugs/S821.md)) | It excuses only the wait that K10's fix added, and only for an empty bucket that the simulator itself put there |
+| The model's rule for lost voids ([S804](../bugs/S804.md)) | It follows the new rule, and is as exact. The older test's sender now marks itself before its new void, because such a void is now meant to count until then |
+| The load's payers wait for the marks ([S824](../bugs/S824.md)) | As strict for every attempt that begins after the marks. A needless wait before them now passes, and so does one in a test that never calls `note_marks`, until its payers fail to go on |
+| The tests of migration | Stricter. The restored ledger of 0.6.0 must now recover open, and all three ledgers at level 6 are also migrated, from one disk each |
+| The tests' ports ([S822](../bugs/S822.md)) | No assertion changed |
