@@ -1039,3 +1039,4 @@ The tests of 0.6.0 used the numbers from U1 again. A page with such a number has
 | [S822](S822.md) | The tests of real processes use up their ports | fixed |
 | [S823](S823.md) | A transfer from before a restore passes the fence if the log's time is ahead of the clocks | fixed |
 | [S824](S824.md) | A test's payers do not wait for the marks after a restore | fixed |
+| [S840](S840.md) | A narrow path within a site limits the whole cluster | fixed |

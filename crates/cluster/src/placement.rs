@@ -246,7 +246,7 @@ impl Placement {
         (self.distances.len() >= PERIODS).then(|| Place {
             distance_micros: self.median_micros(true),
             is_preferred: cx.tuning.is_preferred_primary,
-            neighbours: peers.sites.neighbours(cx),
+            neighbours: peers.sites.relay_partners(cx),
         })
     }
 

@@ -1,10 +1,21 @@
 //! Which replicas share a site. Nobody configures that: it is inferred from round trips, and is used
 //! only to send a batch once over each line between sites, and to fetch from distant peers efficiently.
+//!
+//! The path between two neighbours can be too narrow for the batches that one relays to the other. Each
+//! then leaves the other out of its reports, and the primary sends each its own copy. One alone cannot
+//! cause that, because a neighbour that is merely busy is also slow to answer.
 
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
 use mendlog_replica_api::context::Context;
+
+/// A queue counts once it has stood for this many gossip periods in a row.
+const STANDING_PERIODS: u32 = 5;
+/// How long a narrow path is avoided. Only relaying over it can show whether it is still narrow.
+const DETOUR: Duration = Duration::from_secs(60);
+/// How long no path is avoided after the extra copies have filled the line from the primary.
+const PAUSE_AFTER_FULL_LINE: Duration = Duration::from_secs(10);
 
 /// This replica's neighbours, and those that its peers have reported.
 #[derive(Default)]
@@ -14,6 +25,14 @@ pub struct Sites {
     shortest_round_trips: [Option<Duration>; ReplicaId::LIMIT as usize],
     queues: [Duration; ReplicaId::LIMIT as usize],
     reported: [Option<ReplicaSet>; ReplicaId::LIMIT as usize],
+    /// The queue that each peer's round trip showed in this gossip period.
+    latest_queues: [Duration; ReplicaId::LIMIT as usize],
+    /// For how many periods in a row the line to the primary has had a queue.
+    line_queued_for: u32,
+    /// The same for the path to each neighbour, while that line has had none.
+    path_queued_for: [u32; ReplicaId::LIMIT as usize],
+    avoided_until: [Instant; ReplicaId::LIMIT as usize],
+    may_avoid_at: Instant,
 }
 
 impl Sites {
@@ -22,10 +41,39 @@ impl Sites {
         let shortest = self.shortest_round_trips[peer.index()].get_or_insert(round_trip);
         *shortest = round_trip.min(*shortest);
         let queue = (round_trip - *shortest).min(cx.tuning.gossip_period());
+        self.latest_queues[peer.index()] = queue;
         self.queues[peer.index()] = queue.max(self.queues[peer.index()] * 2 / 3);
         if round_trip < cx.tuning.protocol_timing().far {
             self.near_at[peer.index()] = Some(cx.now);
         }
+    }
+
+    /// Ends a gossip period, and decides which paths to neighbours to avoid.
+    pub fn end_period(&mut self, cx: &Context, primary: Option<ReplicaId>) {
+        let queues = std::mem::take(&mut self.latest_queues);
+        let line = primary.map_or(Duration::MAX, |it| queues[it.index()]);
+        let least = cx.tuning.tolerated_lateness();
+        let stands = |periods: &mut u32, is_queued: bool| {
+            *periods = STANDING_PERIODS.min(*periods + 1) * u32::from(is_queued);
+            *periods == STANDING_PERIODS
+        };
+        let is_avoiding = self.avoided_until.iter().any(|&it| cx.now < it);
+        if stands(&mut self.line_queued_for, line >= least) && is_avoiding {
+            self.avoided_until = Default::default();
+            self.may_avoid_at = cx.now + PAUSE_AFTER_FULL_LINE;
+        }
+        for nth in self.neighbours(cx).iter().map(|it| it.index()) {
+            let is_queued = line < least && queues[nth] >= line + least;
+            if stands(&mut self.path_queued_for[nth], is_queued) && cx.now >= self.may_avoid_at {
+                self.avoided_until[nth] = cx.now + DETOUR;
+            }
+        }
+    }
+
+    /// The neighbours to report to the primary: those whose path is not being avoided.
+    pub fn relay_partners(&self, cx: &Context) -> ReplicaSet {
+        let is_usable = |peer: &ReplicaId| cx.now >= self.avoided_until[peer.index()];
+        self.neighbours(cx).iter().filter(is_usable).collect()
     }
 
     /// The shortest round trip to a peer so far, which includes no queue. It is zero until one is timed.
@@ -38,7 +86,7 @@ impl Sites {
         self.queues[peer.index()]
     }
 
-    /// Notes what a peer's [`Self::neighbours`] are.
+    /// Notes what a peer's [`Self::relay_partners`] are.
     pub fn on_report(&mut self, peer: ReplicaId, neighbours: ReplicaSet) {
         self.reported[peer.index()] = Some(neighbours);
     }
@@ -60,7 +108,7 @@ impl Sites {
             let is_beside =
                 |peer: &ReplicaId| match [first, *peer].map(|it| self.reported[it.index()]) {
                     [Some(of_first), Some(of_peer)] => {
-                        of_first.contains(*peer) && of_peer.contains(first)
+                        of_first.contains(*peer) || of_peer.contains(first)
                     }
                     [of_first, of_peer] => of_first == of_peer,
                 };

@@ -11,7 +11,7 @@ pub struct Place {
     pub distance_micros: u64,
     /// Whether the operator wants the primary here.
     pub is_preferred: bool,
-    /// The peers at the sender's site.
+    /// The peers at the sender's site, except those to which its path is too narrow for relaying.
     pub neighbours: ReplicaSet,
 }
 

@@ -542,6 +542,8 @@ impl Cluster {
                 .sites
                 .on_round_trip(cx, peer.replica, peer.round_trip);
         }
+        let primary = self.active.map(|view| cx.members.primary_of(view));
+        self.peers.sites.end_period(cx, primary);
         let round_trips = timed.iter().map(|it| it.round_trip).collect();
         self.placement
             .end_period(cx, &self.peers, self.active, round_trips, log_rate);

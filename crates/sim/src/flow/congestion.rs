@@ -32,8 +32,13 @@ impl LoadedSites {
     /// Starts the cluster, and runs a load of `rate` transfers a second for a moment. The replicas
     /// in `down` are crashed first.
     pub fn start(rate: f64, down: Range<u8>) -> Self {
+        Self::start_with(Tuning::default(), rate, down)
+    }
+
+    /// The same, with other settings.
+    pub fn start_with(tuning: Tuning, rate: f64, down: Range<u8>) -> Self {
         let setup = Setup {
-            tuning: Tuning::default(),
+            tuning,
             site_latency: millis(5),
             disk_latency: micros(500),
             trace: Trace::Off,

@@ -138,9 +138,16 @@ impl Network {
     /// Makes each line between two sites carry `megabits` a second each way, and lose packets with the
     /// probability `packet_loss`.
     pub fn set_trunks(&mut self, megabits: f64, packet_loss: f64) {
-        self.trunks
-            .as_flattened_mut()
-            .fill(Some(Trunk::new(megabits, packet_loss)));
+        for (from, lines) in self.trunks.iter_mut().enumerate() {
+            for to in (0..SITES).filter(|&to| to != from) {
+                lines[to] = Some(Trunk::new(megabits, packet_loss));
+            }
+        }
+    }
+
+    /// Makes the replicas of `site` share `megabits` a second for all that they send each other.
+    pub fn narrow_site(&mut self, site: usize, megabits: f64) {
+        self.trunks[site][site] = Some(Trunk::new(megabits, 0.0));
     }
 
     /// The link from one replica to another.
@@ -241,10 +248,7 @@ impl World {
     /// Returns a message's delay on the line between its sites. It is `latency` if that line is perfect.
     fn cross_trunk(&mut self, packet: &Packet, latency: Duration) -> Duration {
         let [from, to] = [packet.from, packet.to].map(|it| self.setup.site(it) as usize);
-        let Some(trunk) = self.network.trunks[from][to]
-            .as_mut()
-            .filter(|_| from != to)
-        else {
+        let Some(trunk) = self.network.trunks[from][to].as_mut() else {
             return latency;
         };
         let mut bytes = Vec::new();

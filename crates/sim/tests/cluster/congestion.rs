@@ -3,6 +3,7 @@
 //! With a site down, 30,000 transfers a second need about 25 Mbit/s, or 15 if each batch crosses
 //! the line only once.
 
+use mendlog_replica::Tuning;
 use mendlog_sim::flow::{LoadedSites, Service};
 use mendlog_sim::{Cluster, millis, seconds};
 
@@ -47,6 +48,37 @@ fn service_resumes_on_a_narrow_line_after_the_primary_restarts() {
 #[test]
 fn service_resumes_on_a_narrow_line_after_it_is_cut() {
     resumes_on_a_narrow_line(|it| it.partition([A, B]), Cluster::heal);
+}
+
+/// The path between C and D carries `path` Mbit/s. Every batch is relayed, as under a heavier load.
+fn with_a_narrow_path(lines: f64, path: f64) -> LoadedSites {
+    let tuning = Tuning {
+        relay_blocks: 1,
+        ..Tuning::default()
+    };
+    let mut sites = LoadedSites::start_with(tuning, RATE, E..F + 1);
+    sites.set_lines(lines, 0.0).run_for(seconds(1));
+    sites.cluster().world.network.narrow_site(1, path);
+    sites
+}
+
+#[test]
+fn a_narrow_path_within_a_site_does_not_limit_the_cluster() {
+    for path in [7.0, 4.0] {
+        let mut sites = with_a_narrow_path(1000.0, path);
+        let after = sites.run_for(seconds(4));
+        assert!(is_normal(&after) && after.view_changes == 0, "{after:?}");
+        sites.finish();
+    }
+}
+
+#[test]
+fn a_narrow_path_is_still_used_if_the_line_has_no_room_for_two_copies() {
+    let mut sites = with_a_narrow_path(14.0, 9.0);
+    sites.run_for(seconds(4));
+    let later = sites.run_for(seconds(4));
+    assert!(later.served >= 0.9 && later.view_changes == 0, "{later:?}");
+    sites.finish();
 }
 
 /// Checks that a bad line still serves the share `least` of the load without a view change, and that
