@@ -18,3 +18,6 @@ This changes a rule of level 7, which is unreleased. The simulator's model has t
 **Cost.** A really new void of a lost hold, from a sender that is not yet marked, now keeps that hold from coming back. Its sender wanted the hold gone, but a lost post of it cannot then be made again.
 
 **What stays.** A fast clock's void that is linked, or is sent again only after the mark. The steps after a restore have the sender cancel the hold too.
+
+**The restore drill met that cost.** One of its banks voided a lost hold before its mark, sent the hold again, and did not expect `HOLD_NOT_OPEN`. That cause is from reading the code.
+The drill now accepts that outcome only for a hold whose own bank's void had found nothing. No independent review has checked that change.

@@ -115,6 +115,8 @@ class Record:
     transfer: Json
     state: State = State.UNANSWERED
     position: int = 0
+    # A void that finds no hold after a restore keeps that hold from being placed again.
+    has_early_void: bool = False
 
     @property
     def invoice(self) -> str:
@@ -125,7 +127,8 @@ class Record:
         return "timeoutSeconds" in self.transfer
 
     def note(self, outcome: str, position: int) -> None:
-        assert outcome in ("ACCEPTED", "INSUFFICIENT_FUNDS"), (self, outcome)
+        is_kept_out = self.has_early_void and outcome == "HOLD_NOT_OPEN"
+        assert is_kept_out or outcome in ("ACCEPTED", "INSUFFICIENT_FUNDS"), (self, outcome)
         self.position = position
         self.state = State.FAILED if outcome != "ACCEPTED" else State.HELD if self.is_hold else State.PAID
 
@@ -198,6 +201,8 @@ class Bank:
             record.note(*receipt)
         if voided and receipts[-1][0] == "ACCEPTED":
             voided[0].state, voided[0].position = State.FAILED, receipts[-1][1]
+        elif voided and receipts[-1][0] == "HOLD_NOT_OPEN":
+            voided[0].has_early_void = True
         self.to_replace = [it for it in new + voided if it.state == State.FAILED]
         if 0 < self.drill.opened_ns < began_ns:
             self.resumed_at = self.resumed_at or time.monotonic()
