@@ -311,3 +311,71 @@ It then used ten virtual machines of 8 cores: six replicas in sites 20 ms apart,
 
 **On separate machines a small cause became a lasting one.** In run A the neighbour fell 4 million entries behind, the primary's sending rose from 104 to 150 MB a second, every bank's p99 went to 2 s, and feeds stayed 18 s behind.
 In run C the failover cost 0.7 to 1.8 s for five seconds. The returning site applied nothing for 37 s, the primary's sending rose from 116 to 141 MB a second, and the p99 stayed at 4 to 7 s.
+
+## At 5263364c, with the work on slack
+
+The builds took turns on one machine with 32 AMD EPYC cores, with the data in memory. No answer was wrong. **The host was busy in the first round, and both builds collapsed there.**
+
+| Load | 3e66d93c | 5263364c | Limit or goal |
+|---|---|---|---|
+| Production for 140 s: cores that the host took | 7.4; 0.1; 0.0 | 3.9; 0.0; 0.0 | |
+| Its worst p99, ms | Over 60,000; 79; 75 | Over 60,000; 78; 82 | 100 |
+| Its p50, ms | 852; 57; 57 | 256; 59; 59 | 41 |
+| Unanswered, in millions | 36.5; 0; 0 | 7.3; 0; 0 | 0 |
+| µs an entry | 21.1; 14.0; 13.7 | 16.8; 12.0; 11.7 | 9.2, which is twice the limit |
+| `peak`, for 2 + 12 s: p50, ms | 32.3, unchecked; 6.4; 6.3 | 4.4; 5.1; 4.9 | 4.5 |
+| Its worst p99, ms | 78.9; 11.1; 11.0 | 8.8; 9.0; 8.7 | 10 |
+| Its µs a transfer | 84; 103; 103 | 102; 105; 103 | About 25 |
+| `bulk`, for 7 s: million a second | 1.92; 2.84; 2.90 | 3.14; 3.14; 3.18 | |
+
+The host took nine cores from the old build's first `peak`, which my time limit then ended. The audit ran without its scrub.
+
+| The new build's last run: ms as p50 / p99 | Half of the replicas | The last | Which was last |
+|---|---|---|---|
+| Flushed | 0.5 / 2.5 | 1.2 / 3.5 | The primary |
+| Acknowledged | 0.9 / 3.8 | 1.7 / 5.4 | The primary |
+| Commit recorded | 2.4 / 6.9 | 27.1 / 37.5 | The primary's site, which waits a round trip |
+| Known to be committed | 27.1 / 32.3 | 27.2 / 42.8 | The primary |
+| Applied | 27.1 / 35.3 | 28.1 / 47.7 | The primary |
+
+| ns an entry in the last round, old → new | Primary | Distant backup |
+|---|---|---|
+| The driver | 825 → 677 | 447 → 338 |
+| Background work | 785 → 612 | 790 → 611 |
+| Banks' sockets | 677 → 626 | 571 → 527 |
+| Resolving | 484 → 377 | 487 → 379 |
+| Applying | 368 → 365 | 370 → 367 |
+| Links, in and out | 508 → 485 | 300 → 274 |
+| Computing; in the kernel; waiting for a core | 2,716; 682; 915 | 2,164; 572; 931 |
+
+**The replicas still mostly compute, and no stage has over a quarter.** The goal needs 2.6 µs less. [The formats fix most of the work for each entry](each-entry.md), and fat link-time optimization would give about 0.5 µs for a build of 15 minutes.
+Our own HTTP/2 would give about 0.6. `peak`'s remaining half millisecond is in [the commit record and the clocks' round](the-drivers-pace.md), which the first version did not have.
+
+### Faults, at 7ec4a494
+
+These ran at a million a second with `--link-mb 150`, in turn. **Both builds had the new load program and its client,** so the client's own gains do not show.
+
+| Fault | 3e66d93c | 7ec4a494 | Goal |
+|---|---|---|---|
+| `--feeds-away 8`: worst second, ms | 1,294; 1,171; 1,647 | 170; 189; 180 | |
+| Feeds were level after, s | 17; 11; 11 | 8; 9; 7 | 10, met |
+| `--crowded 1.5 5 17`: worst second while crowded | 342; 643; 412 | 330; 315; 291 | About 130, **missed for two or three seconds** |
+| The later seconds of that | 103 to 412 | 93 to 134 | |
+| Feeds' p99, s | 2.4; 4.5; 3.6 | 0.3; 0.2; 0.2 | |
+| `--silent`: the second of the loss | 430; 655; 516 | 598; 668; over 60,000 | 500, **missed, and no better** |
+| The worst second after the return | 836; over 60,000; 434 | 205; 158; over 60,000 | About 140, **missed** |
+| The site served after, s | Over 42; over 42; 28 | 33; 25; over 42 | 40 |
+| Unanswered | 0; 678,053; 0 | 0; 0; 2,241,925 | 0 |
+| Cores that the host took | 0.1; 0.3; 0.0 | 0.5; 0.1; 2.2 | |
+
+The last run was overloaded from its first second, before any fault. **So a busy host still causes a collapse:** six replicas and their load leave the machine about two cores.
+Three of the six crowded runs also had one or two seconds of 500 to 650 ms after the crowding had ended, with a pause of 165 to 283 ms. Two were of the old build. That was not traced.
+[Separate machines](results/2027-01-10-separate-machines-after-the-slack-work.md) miss both goals for the worst p99, since with a site down any one disk or path delays every commit.
+
+### Slowdowns that this work brought
+
+An independent test of 4f2e208f found no loss or wrong answer under faults and through a rolling upgrade, and the audit's scenarios passed. It found the first two of these. **None is fixed, or has a test.**
+
+- A read of history with attachments gets 5 to 7 MB a second on a link of 12.5, where it got 12.3. By the code, one large page counts as a queue.
+- With the same tight quota on all six replicas, some refuse callers. The p99 was no worse.
+- With a narrow line and a narrow path together, [the fix of S840](bugs/S840.md) adds view changes to a collapse that was there before.
